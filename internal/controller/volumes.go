@@ -10,6 +10,7 @@ func newVolumePlanner(options Options, t *controllerTerm, recovery *pb.ClusterRe
 	majority := options.Metadata.RequireMajority()
 	scanner := referencescan.New(referencescan.Options{
 		Cluster: t, Ranges: majority, Members: referencescan.NewMemberClient(options.Client), Logger: options.Logger,
+		Checkpoints: referencescan.NewCheckpointClient(options.Client, t, options.Logger), VolumeEpoch: recovery.GetVolumeEpoch(),
 	})
 	return volumeplanner.New(volumeplanner.Options{
 		Cluster: t, Metadata: majority, Scanner: scanner, Client: options.Client,

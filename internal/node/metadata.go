@@ -12,6 +12,7 @@ import (
 	adminserver "github.com/rangestore/rangestore/internal/admin/server"
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/controller"
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/membership"
 	"github.com/rangestore/rangestore/internal/metadata"
@@ -227,6 +228,7 @@ func (n *Node) sendArchiveAudit(ctx context.Context, request *pb.ArchiveAuditReq
 
 func (n *Node) registerMetadataServices(m *metadataComponents) {
 	archive.AuditMethod.Handle(n.server, m.archiver.HandleAudit)
+	referencescan.ServeCheckpoints(n.server)
 	handleControl := func(ctx context.Context, request *pb.ControlRequest) (*pb.ControlResponse, error) {
 		response, err := m.control.Load().HandleRequest(ctx, request)
 		if err != nil {

@@ -455,6 +455,392 @@ func (x *FindContentVersions) GetFirstSequence() uint64 {
 	return 0
 }
 
+// ScanCheckpoint is the state of the first pass of a scan whose commit floors are raised. It exists only in memory.
+type ScanCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FloorUptimeUs int64                  `protobuf:"varint,1,opt,name=floor_uptime_us,json=floorUptimeUs,proto3" json:"floor_uptime_us,omitempty"`
+	// ClusterRecovery.volume_epoch.
+	VolumeEpoch uint64            `protobuf:"varint,2,opt,name=volume_epoch,json=volumeEpoch,proto3" json:"volume_epoch,omitempty"`
+	Spans       []*CheckpointSpan `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The fields of VolumeDigest, with one element for each sealed volume.
+	VolumeIds         []uint64 `protobuf:"varint,4,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	ReferencedCounts  []uint64 `protobuf:"varint,5,rep,packed,name=referenced_counts,json=referencedCounts,proto3" json:"referenced_counts,omitempty"`
+	ReferencedDigests []uint64 `protobuf:"fixed64,6,rep,packed,name=referenced_digests,json=referencedDigests,proto3" json:"referenced_digests,omitempty"`
+	GarbageCounts     []uint64 `protobuf:"varint,7,rep,packed,name=garbage_counts,json=garbageCounts,proto3" json:"garbage_counts,omitempty"`
+	GarbageDigests    []uint64 `protobuf:"varint,8,rep,packed,name=garbage_digests,json=garbageDigests,proto3" json:"garbage_digests,omitempty"`
+	IsDisputed        []bool   `protobuf:"varint,9,rep,packed,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ScanCheckpoint) Reset() {
+	*x = ScanCheckpoint{}
+	mi := &file_references_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanCheckpoint) ProtoMessage() {}
+
+func (x *ScanCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_references_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanCheckpoint.ProtoReflect.Descriptor instead.
+func (*ScanCheckpoint) Descriptor() ([]byte, []int) {
+	return file_references_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ScanCheckpoint) GetFloorUptimeUs() int64 {
+	if x != nil {
+		return x.FloorUptimeUs
+	}
+	return 0
+}
+
+func (x *ScanCheckpoint) GetVolumeEpoch() uint64 {
+	if x != nil {
+		return x.VolumeEpoch
+	}
+	return 0
+}
+
+func (x *ScanCheckpoint) GetSpans() []*CheckpointSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ScanCheckpoint) GetVolumeIds() []uint64 {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
+func (x *ScanCheckpoint) GetReferencedCounts() []uint64 {
+	if x != nil {
+		return x.ReferencedCounts
+	}
+	return nil
+}
+
+func (x *ScanCheckpoint) GetReferencedDigests() []uint64 {
+	if x != nil {
+		return x.ReferencedDigests
+	}
+	return nil
+}
+
+func (x *ScanCheckpoint) GetGarbageCounts() []uint64 {
+	if x != nil {
+		return x.GarbageCounts
+	}
+	return nil
+}
+
+func (x *ScanCheckpoint) GetGarbageDigests() []uint64 {
+	if x != nil {
+		return x.GarbageDigests
+	}
+	return nil
+}
+
+func (x *ScanCheckpoint) GetIsDisputed() []bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return nil
+}
+
+type CheckpointSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	RecoveryEpoch uint64                 `protobuf:"varint,3,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// The digests include the pages before this position.
+	Position      []byte              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	Extents       []*CheckpointExtent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointSpan) Reset() {
+	*x = CheckpointSpan{}
+	mi := &file_references_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointSpan) ProtoMessage() {}
+
+func (x *CheckpointSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_references_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointSpan.ProtoReflect.Descriptor instead.
+func (*CheckpointSpan) Descriptor() ([]byte, []int) {
+	return file_references_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CheckpointSpan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *CheckpointSpan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *CheckpointSpan) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *CheckpointSpan) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *CheckpointSpan) GetExtents() []*CheckpointExtent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+type CheckpointExtent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	PageCount     uint32                 `protobuf:"varint,3,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	MinVolumeId   uint64                 `protobuf:"varint,4,opt,name=min_volume_id,json=minVolumeId,proto3" json:"min_volume_id,omitempty"`
+	MaxVolumeId   uint64                 `protobuf:"varint,5,opt,name=max_volume_id,json=maxVolumeId,proto3" json:"max_volume_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointExtent) Reset() {
+	*x = CheckpointExtent{}
+	mi := &file_references_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointExtent) ProtoMessage() {}
+
+func (x *CheckpointExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_references_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointExtent.ProtoReflect.Descriptor instead.
+func (*CheckpointExtent) Descriptor() ([]byte, []int) {
+	return file_references_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CheckpointExtent) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CheckpointExtent) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *CheckpointExtent) GetPageCount() uint32 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
+}
+
+func (x *CheckpointExtent) GetMinVolumeId() uint64 {
+	if x != nil {
+		return x.MinVolumeId
+	}
+	return 0
+}
+
+func (x *CheckpointExtent) GetMaxVolumeId() uint64 {
+	if x != nil {
+		return x.MaxVolumeId
+	}
+	return 0
+}
+
+// CheckpointFragment is a byte range of an encoded ScanCheckpoint. A total_size of 0 means that the scan has ended.
+type CheckpointFragment struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CheckpointId uint64                 `protobuf:"fixed64,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	// The cluster's uptime when the checkpoint was saved.
+	UptimeUs      int64  `protobuf:"varint,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	TotalSize     uint64 `protobuf:"varint,3,opt,name=total_size,json=totalSize,proto3" json:"total_size,omitempty"`
+	Offset        uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Content       []byte `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointFragment) Reset() {
+	*x = CheckpointFragment{}
+	mi := &file_references_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointFragment) ProtoMessage() {}
+
+func (x *CheckpointFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_references_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointFragment.ProtoReflect.Descriptor instead.
+func (*CheckpointFragment) Descriptor() ([]byte, []int) {
+	return file_references_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CheckpointFragment) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
+func (x *CheckpointFragment) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *CheckpointFragment) GetTotalSize() uint64 {
+	if x != nil {
+		return x.TotalSize
+	}
+	return 0
+}
+
+func (x *CheckpointFragment) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *CheckpointFragment) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+type ReadCheckpointRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCheckpointRequest) Reset() {
+	*x = ReadCheckpointRequest{}
+	mi := &file_references_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCheckpointRequest) ProtoMessage() {}
+
+func (x *ReadCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_references_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*ReadCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_references_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadCheckpointRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 var File_references_proto protoreflect.FileDescriptor
 
 const file_references_proto_rawDesc = "" +
@@ -495,7 +881,41 @@ const file_references_proto_rawDesc = "" +
 	"\x13FindContentVersions\x12\x1f\n" +
 	"\vcontent_ids\x18\x01 \x03(\fR\n" +
 	"contentIds\x12%\n" +
-	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequenceB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\"\xf9\x02\n" +
+	"\x0eScanCheckpoint\x12&\n" +
+	"\x0ffloor_uptime_us\x18\x01 \x01(\x03R\rfloorUptimeUs\x12!\n" +
+	"\fvolume_epoch\x18\x02 \x01(\x04R\vvolumeEpoch\x120\n" +
+	"\x05spans\x18\x03 \x03(\v2\x1a.rangestore.CheckpointSpanR\x05spans\x12\x1d\n" +
+	"\n" +
+	"volume_ids\x18\x04 \x03(\x04R\tvolumeIds\x12+\n" +
+	"\x11referenced_counts\x18\x05 \x03(\x04R\x10referencedCounts\x12-\n" +
+	"\x12referenced_digests\x18\x06 \x03(\x06R\x11referencedDigests\x12%\n" +
+	"\x0egarbage_counts\x18\a \x03(\x04R\rgarbageCounts\x12'\n" +
+	"\x0fgarbage_digests\x18\b \x03(\x04R\x0egarbageDigests\x12\x1f\n" +
+	"\vis_disputed\x18\t \x03(\bR\n" +
+	"isDisputed\"\xc1\x01\n" +
+	"\x0eCheckpointSpan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12%\n" +
+	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\fR\bposition\x126\n" +
+	"\aextents\x18\x05 \x03(\v2\x1c.rangestore.CheckpointExtentR\aextents\"\xa1\x01\n" +
+	"\x10CheckpointExtent\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\x03 \x01(\rR\tpageCount\x12\"\n" +
+	"\rmin_volume_id\x18\x04 \x01(\x04R\vminVolumeId\x12\"\n" +
+	"\rmax_volume_id\x18\x05 \x01(\x04R\vmaxVolumeId\"\xa7\x01\n" +
+	"\x12CheckpointFragment\x12#\n" +
+	"\rcheckpoint_id\x18\x01 \x01(\x06R\fcheckpointId\x12\x1b\n" +
+	"\tuptime_us\x18\x02 \x01(\x03R\buptimeUs\x12\x1d\n" +
+	"\n" +
+	"total_size\x18\x03 \x01(\x04R\ttotalSize\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x18\n" +
+	"\acontent\x18\x05 \x01(\fR\acontent\"/\n" +
+	"\x15ReadCheckpointRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offsetB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_references_proto_rawDescOnce sync.Once
@@ -509,27 +929,34 @@ func file_references_proto_rawDescGZIP() []byte {
 	return file_references_proto_rawDescData
 }
 
-var file_references_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_references_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_references_proto_goTypes = []any{
-	(*ScanReferences)(nil),      // 0: rangestore.ScanReferences
-	(*VolumeDigest)(nil),        // 1: rangestore.VolumeDigest
-	(*ReferencedChunk)(nil),     // 2: rangestore.ReferencedChunk
-	(*ReferencePage)(nil),       // 3: rangestore.ReferencePage
-	(*RaiseFloor)(nil),          // 4: rangestore.RaiseFloor
-	(*FindContentVersions)(nil), // 5: rangestore.FindContentVersions
-	(*RangeRecovery)(nil),       // 6: rangestore.RangeRecovery
-	(*CommandTime)(nil),         // 7: rangestore.CommandTime
+	(*ScanReferences)(nil),        // 0: rangestore.ScanReferences
+	(*VolumeDigest)(nil),          // 1: rangestore.VolumeDigest
+	(*ReferencedChunk)(nil),       // 2: rangestore.ReferencedChunk
+	(*ReferencePage)(nil),         // 3: rangestore.ReferencePage
+	(*RaiseFloor)(nil),            // 4: rangestore.RaiseFloor
+	(*FindContentVersions)(nil),   // 5: rangestore.FindContentVersions
+	(*ScanCheckpoint)(nil),        // 6: rangestore.ScanCheckpoint
+	(*CheckpointSpan)(nil),        // 7: rangestore.CheckpointSpan
+	(*CheckpointExtent)(nil),      // 8: rangestore.CheckpointExtent
+	(*CheckpointFragment)(nil),    // 9: rangestore.CheckpointFragment
+	(*ReadCheckpointRequest)(nil), // 10: rangestore.ReadCheckpointRequest
+	(*RangeRecovery)(nil),         // 11: rangestore.RangeRecovery
+	(*CommandTime)(nil),           // 12: rangestore.CommandTime
 }
 var file_references_proto_depIdxs = []int32{
-	6, // 0: rangestore.ReferencePage.recovery:type_name -> rangestore.RangeRecovery
-	1, // 1: rangestore.ReferencePage.digests:type_name -> rangestore.VolumeDigest
-	2, // 2: rangestore.ReferencePage.chunks:type_name -> rangestore.ReferencedChunk
-	7, // 3: rangestore.RaiseFloor.time:type_name -> rangestore.CommandTime
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	11, // 0: rangestore.ReferencePage.recovery:type_name -> rangestore.RangeRecovery
+	1,  // 1: rangestore.ReferencePage.digests:type_name -> rangestore.VolumeDigest
+	2,  // 2: rangestore.ReferencePage.chunks:type_name -> rangestore.ReferencedChunk
+	12, // 3: rangestore.RaiseFloor.time:type_name -> rangestore.CommandTime
+	7,  // 4: rangestore.ScanCheckpoint.spans:type_name -> rangestore.CheckpointSpan
+	8,  // 5: rangestore.CheckpointSpan.extents:type_name -> rangestore.CheckpointExtent
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_references_proto_init() }
@@ -545,7 +972,7 @@ func file_references_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_references_proto_rawDesc), len(file_references_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

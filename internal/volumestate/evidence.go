@@ -161,6 +161,9 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	e.refuted &^= complete
 	proven := complete &^ (e.damaged | result.Damaged)
 	e.RecordCompleteMembers(proven)
+	if proven != 0 { // A comparison with a complete member spares the members without a verdict another scan.
+		e.compared &= complete | e.refuted
+	}
 	e.fullHistory, e.hasTooFewDisks = result.FullHistory&proven, result.HasTooFewDisks
 	e.hasTooFewSources = result.Incomplete != 0 && result.Complete.GetCount() < dataCount
 	e.scanning, e.isQuarantined, e.isRecovered = 0, result.IsQuarantined, result.IsRecovered

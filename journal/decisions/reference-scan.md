@@ -82,7 +82,7 @@ A second pass over everything would read each page twice more. 12 million volume
 
 ## What it does not do
 
-A scan stores nothing. A failed request is repeated from its position, but a new controller starts again. A checkpoint would be as large as the digests of all waiting volumes.
+A scan stores nothing on disk. A failed request is repeated from its position, and a new controller resumes the first pass from a [checkpoint](scan-checkpoints.md).
 
 The ranges of cluster version 4 know the floor command but not the query. So the scan works before the finalization, but waits while a range's leader or majority runs the previous release.
 

@@ -22,5 +22,7 @@
 //  4. Each part is read at most three times. Memory grows with the requested volumes and the ranges, and by one entry for every
 //     262,144 chunks. A failed request is repeated from its position.
 //
-// A scan stores nothing, so a new controller starts it again. See journal/decisions/reference-scan.md.
+// During step 3 the scan saves checkpoints in the memory of the metadata nodes, and the next controller resumes there. That
+// equals a slow scan: a checkpoint says nothing about the content of a member, and step 6 checks the ranges.
+// See journal/decisions/reference-scan.md.
 package referencescan

@@ -136,10 +136,20 @@ func (m *model) checkLostChunks(report *Report) {
 	}
 }
 
-func runHistory(t *testing.T, seed uint64, omitted omission) (violations []string) {
+// runHistory begins with up to interruptionCount scans that the end of a term interrupts.
+func runHistory(t *testing.T, seed uint64, omitted omission, interruptionCount int) (violations []string) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, seed, omitted)
 		m.prepareHistory()
+		for range interruptionCount {
+			m.interruptScan(m.listRequests(), 1+m.random.IntN(20))
+			if len(m.checkpoints) > 0 { // The next controller may find only an older one.
+				m.checkpoints = m.checkpoints[:1+m.random.IntN(len(m.checkpoints))]
+			}
+			for range m.random.IntN(20) {
+				m.runEvent()
+			}
+		}
 		scanner := m.newScanner()
 		report, err := scanner.ScanVolumes(t.Context(), m.listRequests())
 		if errors.Is(err, ErrRangeChanged) && m.epoch != 0 {
@@ -159,7 +169,7 @@ func runHistory(t *testing.T, seed uint64, omitted omission) (violations []strin
 func TestRandomHistories(t *testing.T) {
 	t.Parallel()
 	for seed := range *historyCount {
-		require.Empty(t, runHistory(t, seed, omitsNothing), "seed %d", seed)
+		require.Empty(t, runHistory(t, seed, omitsNothing, 0), "seed %d", seed)
 	}
 }
 
@@ -172,7 +182,7 @@ func TestRandomHistoriesDetectOmissions(t *testing.T) {
 		t.Run(string(omitted), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(maxSeed) {
-				if violations := runHistory(t, seed, omitted); len(violations) > 0 {
+				if violations := runHistory(t, seed, omitted, 0); len(violations) > 0 {
 					t.Logf("seed %d: %s", seed, violations[0])
 					return
 				}

@@ -189,7 +189,8 @@ func (s *scan) compareDigests(ctx context.Context) error {
 			case info == nil:
 			case v.isMatchedBy(info):
 				v.matchingSlots |= 1 << slot
-				if info.ShardCount == v.referenced.count {
+				// The chunks of a checkpoint may have been deleted, and become orphans, before this controller's term.
+				if info.ShardCount == v.referenced.count && (!s.isResumed || info.ShardCount == 0) {
 					result.ExactSlots |= 1 << slot
 				}
 			default:

@@ -52,6 +52,8 @@ const (
 	omitsConfirmation omission = "a missing chunk is not confirmed"
 	omitsArchive      omission = "deletions are not archived"
 	omitsEpoch        omission = "a recovery is not reported"
+	omitsSavedDigests omission = "a checkpoint lacks the digests of its pages"
+	omitsSavedExtents omission = "a checkpoint lacks the extents of its pages"
 )
 
 type chunkID struct {
@@ -122,6 +124,8 @@ type model struct {
 	violations    []string
 	pageCount     int
 	lookupCount   int
+	// checkpoints has every saved one, and nil for each that was discarded.
+	checkpoints []*pb.ScanCheckpoint
 }
 
 func newModel(t *testing.T, seed uint64, omitted omission) *model {
@@ -147,10 +151,10 @@ func newModel(t *testing.T, seed uint64, omitted omission) *model {
 
 // newScanner returns a Scanner with such small limits that every boundary occurs.
 func (m *model) newScanner() *Scanner {
-	scanner := New(Options{Cluster: m, Ranges: m, Members: m, Logger: slog.New(slog.DiscardHandler)})
+	scanner := New(Options{Cluster: m, Ranges: m, Members: m, Checkpoints: m, Logger: slog.New(slog.DiscardHandler)})
 	scanner.limits = limits{
 		pageChunkCount: 1 + m.random.Uint32N(12), extentPageCount: 1 + m.random.IntN(3), lookupBatchSize: 1 + m.random.IntN(8),
-		callCount: 1,
+		callCount: 1, checkpointInterval: 50 * time.Millisecond,
 	}
 	return scanner
 }
@@ -435,6 +439,31 @@ func (m *model) loseChunk(address chunkAddress, slots int) {
 }
 
 // The remaining methods serve the scanner.
+
+func (m *model) SaveCheckpoint(_ context.Context, checkpoint *pb.ScanCheckpoint) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	checkpoint = checkpoint.CloneVT()
+	if m.omission == omitsSavedDigests {
+		clear(checkpoint.GetReferencedCounts())
+		clear(checkpoint.GetReferencedDigests())
+	}
+	for _, saved := range checkpoint.GetSpans() {
+		if m.omission == omitsSavedExtents {
+			saved.Extents = nil
+		}
+	}
+	m.checkpoints = append(m.checkpoints, checkpoint)
+}
+
+func (m *model) LoadCheckpoint(context.Context) *pb.ScanCheckpoint {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.checkpoints) == 0 {
+		return nil
+	}
+	return m.checkpoints[len(m.checkpoints)-1].CloneVT()
+}
 
 func (m *model) GetSettings() *pb.Settings {
 	return &pb.Settings{CommitFloorUs: commitFloor.Microseconds()}

@@ -18,6 +18,8 @@ import (
 type span struct {
 	keys.Span
 	recoveryEpoch uint64
+	// position is the end of the last page of the first pass, or empty.
+	position []byte
 	// extents are the parts of the span that have chunks of the requested volumes, in key order.
 	extents []extent
 }
@@ -127,15 +129,19 @@ func (s *scan) readPages(ctx context.Context, covered *span, start, end []byte, 
 	return nil
 }
 
-// getPageConcurrency gives the metadata nodes one reader of pages each.
-func (s *scan) getPageConcurrency() int {
-	nodeCount := 0
-	for _, node := range s.Cluster.ListNodes() {
+// listMetadataAddresses omits the nodes that are not live.
+func listMetadataAddresses(cluster Cluster) (addresses []string) {
+	for _, node := range cluster.ListNodes() {
 		if node.IsLive && node.Report.Role == pb.NodeRole_NODE_ROLE_METADATA {
-			nodeCount++
+			addresses = append(addresses, node.Report.Address)
 		}
 	}
-	return min(max(nodeCount, 1), s.callCount)
+	return addresses
+}
+
+// getPageConcurrency gives the metadata nodes one reader of pages each.
+func (s *scan) getPageConcurrency() int {
+	return min(max(len(listMetadataAddresses(s.Cluster)), 1), s.callCount)
 }
 
 // sumDigests is the first pass.
@@ -144,6 +150,9 @@ func (s *scan) sumDigests(ctx context.Context) error {
 		func(ctx context.Context, index int) error {
 			covered := s.spans[index]
 			start, end := covered.GetBounds(keys.ColumnPart)
+			if len(covered.position) > 0 {
+				start = covered.position
+			}
 			return s.readPages(ctx, covered, start, end, nil, func(start []byte, page *pb.ReferencePage) error {
 				s.addPage(covered, start, page)
 				return nil
@@ -155,6 +164,7 @@ func (s *scan) addPage(covered *span, start []byte, page *pb.ReferencePage) {
 	added := extent{start: start, end: page.End, pageCount: 1, minVolumeID: math.MaxUint64}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	covered.position, s.hasUnsavedPages = page.End, true
 	for _, summed := range page.Digests {
 		index, isRequested := s.indexByVolumeID[summed.VolumeId]
 		if !isRequested {

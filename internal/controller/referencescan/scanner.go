@@ -44,6 +44,10 @@ type Options struct {
 	Ranges  Ranges
 	Members Members
 	Logger  *slog.Logger
+	// Checkpoints may be nil.
+	Checkpoints Checkpoints
+	// VolumeEpoch is pb.ClusterRecovery.VolumeEpoch. After a recovery an ID may name another volume than in a checkpoint.
+	VolumeEpoch uint64
 }
 
 // Request names an object volume. Its members get no further client writes.
@@ -55,6 +59,8 @@ type Request struct {
 
 // Result is the outcome for one volume. A slot that is vacant or has not answered is in neither set.
 type Result struct {
+	// IsDeferred means that the scan has resumed from a checkpoint without the volume. No other field is valid then.
+	IsDeferred bool
 	// CompleteSlots is valid for the boots that their disks had when the scan began. It is empty unless IsSealed.
 	CompleteSlots slotset.Set
 	// IncompleteSlots lack a referenced chunk, or their node has answered that it has no such member.
@@ -114,6 +120,8 @@ type limits struct {
 	lookupBatchSize int
 	// callCount bounds the concurrent requests that read no pages.
 	callCount int
+	// checkpointInterval is the least time between two checkpoints.
+	checkpointInterval time.Duration
 }
 
 // Scanner runs one scan at a time.
@@ -121,13 +129,15 @@ type Scanner struct {
 	options Options
 	limits  limits
 	running atomic.Pointer[scan]
+	// hasScanned is accessed by the running scan. Only the first one can have a predecessor that was interrupted.
+	hasScanned bool
 }
 
 // New returns an idle Scanner.
 func New(options Options) *Scanner {
 	return &Scanner{
 		options: options,
-		limits:  limits{pageChunkCount: 1 << 15, extentPageCount: 8, lookupBatchSize: 1 << 15, callCount: 64},
+		limits:  limits{pageChunkCount: 1 << 15, extentPageCount: 8, lookupBatchSize: 1 << 15, callCount: 64, checkpointInterval: time.Second},
 	}
 }
 
@@ -150,11 +160,13 @@ type scan struct {
 	// floorUptime is above the start of every write that can have a chunk in the volumes.
 	floorUptime int64
 	spans       []*span
+	isResumed   bool
 
-	// mutex guards volumes and report while a step runs.
-	mutex   sync.Mutex
-	volumes []volumeState
-	report  Report
+	// mutex guards volumes, report, hasUnsavedPages and the content of spans while a step runs.
+	mutex           sync.Mutex
+	hasUnsavedPages bool
+	volumes         []volumeState
+	report          Report
 }
 
 // volumeState has the sums of the first pass, and what the second pass has to decide.
@@ -186,18 +198,34 @@ func (s *Scanner) ScanVolumes(ctx context.Context, requests []Request) (*Report,
 	}
 	defer s.running.Store(nil)
 	startedAt := time.Now()
-	for _, runStep := range []func(context.Context) error{
-		running.sealVolumes, running.waitForWrites, running.listSpans, running.raiseFloors, running.sumDigests,
-		running.compareDigests, running.lookUpChunks, running.findLostVersions, running.waitForArchive,
-	} {
+	var requestIndexes []int
+	if !s.hasScanned && s.options.Checkpoints != nil {
+		requestIndexes = running.restoreCheckpoint(s.options.Checkpoints.LoadCheckpoint(ctx))
+	}
+	s.hasScanned = true
+	if err := running.runWithCheckpoints(ctx); err != nil {
+		return nil, err
+	}
+	s.options.Logger.Info("reference scan finished", "volume_count", len(running.requests), "range_count", len(running.spans),
+		"looked_up_volume_count", len(running.listListedVolumeIDs()), "is_resumed", running.isResumed, "duration", time.Since(startedAt).String())
+	report := running.report
+	if running.isResumed {
+		report.Results = expandResults(report.Results, requestIndexes, len(requests))
+	}
+	return &report, nil
+}
+
+func (s *scan) runSteps(ctx context.Context) error {
+	var steps []func(context.Context) error
+	if !s.isResumed {
+		steps = append(steps, s.sealVolumes, s.waitForWrites, s.listSpans, s.raiseFloors)
+	}
+	for _, runStep := range append(steps, s.sumDigests, s.compareDigests, s.lookUpChunks, s.findLostVersions, s.waitForArchive) {
 		if err := runStep(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	s.options.Logger.Info("reference scan finished", "volume_count", len(requests), "range_count", len(running.spans),
-		"looked_up_volume_count", len(running.listListedVolumeIDs()), "duration", time.Since(startedAt).String())
-	report := running.report
-	return &report, nil
+	return nil
 }
 
 // runStep is runConcurrently with a report of its progress.

@@ -63,25 +63,3 @@ func TestKnownIssueConversionSkipsArchiveVolumes(t *testing.T) {
 		knownissue.RequireSymptom(s.t, isConverted && isRefused, "an archive volume of the former code blocks a decommission after the conversion")
 	})
 }
-
-// The scanner keeps its progress in the memory of one term.
-func TestKnownIssueChangeOfControllerRestartsTheScanAfterAPowerLoss(t *testing.T) {
-	const scanTime = 4 * time.Minute
-	runSimulation(t, 6, 1, func(s *simulator) {
-		s.addSealedVolume(1, 0, 1, 2)
-		s.extraScanTime.Store(int64(scanTime))
-		for index := range s.nodes {
-			s.restartNode(index)
-		}
-		s.startPlanner()
-		advanceTime(scanTime * 3 / 4)
-		isBlocked := func() bool { return s.planner.GetStatus().DegradedCount > 0 && s.planner.CheckStop("storage-0") != nil }
-		knownissue.RequireSymptom(s.t, isBlocked(), "intact volumes are degraded after a power loss until a reference scan has ended")
-
-		s.startPlanner()
-		advanceTime(scanTime * 3 / 4)
-		knownissue.RequireSymptom(s.t, isBlocked(), "a change of controller restarts the reference scan")
-		advanceTime(2 * scanTime)
-		s.requireFullRedundancy()
-	})
-}

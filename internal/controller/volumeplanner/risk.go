@@ -3,7 +3,7 @@ package volumeplanner
 import (
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/slotset"
+	"github.com/rangestore/rangestore/internal/volumestate"
 )
 
 // volumeRisk is one volume's term of riskTotals.
@@ -11,6 +11,8 @@ type volumeRisk struct {
 	isCounted bool
 	// awaitsScan means that a reference scan is expected to give the volume more usable members.
 	awaitsScan bool
+	// awaitsComparison is the result of volume.awaitsComparison.
+	awaitsComparison bool
 	// spareCount is the number of usable members beyond those that a read needs.
 	spareCount uint8
 	// code is zero unless the volume counts in riskTotals.codeCounts.
@@ -23,14 +25,18 @@ type riskTotals struct {
 	// volumeCounts is indexed by volumeRisk.spareCount.
 	volumeCounts [64]int
 	// codeCounts has the coded object volumes that no conversion has emptied.
-	codeCounts       map[volumeCode]int
-	degradedBytes    int64
-	scanWaitingCount int
+	codeCounts             map[volumeCode]int
+	degradedBytes          int64
+	scanWaitingCount       int
+	comparisonWaitingCount int
 }
 
-func (t *riskTotals) updateVolume(v *volume, usable slotset.Set, awaitsScan bool) {
+func (t *riskTotals) updateVolume(v *volume, assessment volumestate.Assessment, awaitsScan bool) {
 	t.addRisk(v.risk, -1)
-	v.risk = volumeRisk{isCounted: len(v.disks) > 0, awaitsScan: awaitsScan, spareCount: uint8(max(0, usable.GetCount()-int(v.dataCount)))}
+	v.risk = volumeRisk{
+		isCounted: len(v.disks) > 0, awaitsScan: awaitsScan, awaitsComparison: v.awaitsComparison(assessment),
+		spareCount: uint8(max(0, assessment.Usable.GetCount()-int(v.dataCount))),
+	}
 	if !v.isConverted {
 		v.risk.code = v.getConvertibleCode()
 	}
@@ -45,6 +51,7 @@ func (t *riskTotals) addRisk(risk volumeRisk, sign int) {
 		t.volumeCounts[risk.spareCount] += sign
 		t.degradedBytes += int64(sign) * risk.degradedBytes
 		t.scanWaitingCount += sign * convertBool(risk.awaitsScan)
+		t.comparisonWaitingCount += sign * convertBool(risk.awaitsComparison)
 	}
 	if risk.code != (volumeCode{}) {
 		t.codeCounts[risk.code] += sign

@@ -11,6 +11,7 @@ import (
 	"github.com/rangestore/rangestore/internal/backoff"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/referencescan"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/slotset"
 	"github.com/rangestore/rangestore/internal/volumestate"
@@ -24,6 +25,8 @@ const (
 	maxScanWait    = 5 * time.Second
 	// scanWaitPerVolume extends that wait in a large cluster, where a scan takes as long for few volumes as for many.
 	scanWaitPerVolume = 100 * time.Microsecond
+	// minComparisonWait is the least time for which a scan waits for the next of the volumes with volumeRisk.awaitsComparison.
+	minComparisonWait = 30 * time.Second
 	// The delay before a volume is scanned again doubles up to maxRetryDelay, or to scanIdleFactor times a scan's duration.
 	minRescanDelay = time.Second
 	scanIdleFactor = 4
@@ -96,6 +99,13 @@ type scannedVolume struct {
 	isAbandoned bool
 }
 
+// awaitsComparison reports whether v is about to be compared, and has no complete member that would spare it a scan afterward.
+func (v *volume) awaitsComparison(assessment volumestate.Assessment) bool {
+	uninspectable := v.selectSlots(func(d *disk) bool { return d != nil && d.inspection == inspectionPending && d.hasInspectionFailed })
+	return assessment.Usable == 0 && assessment.Uncompared&^uninspectable != 0 && assessment.Scan != volumestate.ScanRequired &&
+		v.failureCount == 0 && !object.IsArchiveVolume(v.id)
+}
+
 // setFailedScan removes the entry of v if failed is nil.
 func (s *state) setFailedScan(v *volume, failed *failedScan) {
 	delete(s.failedScans, v)
@@ -157,6 +167,10 @@ func (s *scheduler) startReferenceScan() {
 	maxWait := max(maxScanWait, time.Duration(s.volumes.volumeCount)*scanWaitPerVolume)
 	isFull := len(s.scanQueues[volumestate.ScanRequired]) >= maxScanSize
 	if s.isVerifying || !isFull && s.now < min(s.lastQueuedAt+scanSettleTime, s.firstQueuedAt+maxWait) {
+		return
+	}
+	// These volumes would need a second scan, which takes longer than their comparisons.
+	if !isFull && s.risks.comparisonWaitingCount > 0 && s.now < s.lastQueuedAt+max(maxWait, minComparisonWait) {
 		return
 	}
 	takeVolumes := func(need volumestate.ScanNeed, maxCount int) []*volume {
@@ -234,7 +248,7 @@ func (s *scheduler) runReferenceScan(ctx context.Context, queued []*volume) {
 		s.runLocked(func() {
 			for index := start; index < min(start+maxDispatchCount, len(scanned)); index++ {
 				v, outcome := scanned[index], &failedScan{}
-				if err == nil {
+				if err == nil && !report.Results[index].IsDeferred {
 					s.holdCause, s.lastQuarantinedVolumeID = describeHold(report), report.LastQuarantinedVolumeID
 					outcome = s.applyScanResult(v, &report.Results[index], lostChunks[v.id], records[index], withdrawals)
 				}

@@ -165,6 +165,10 @@ func (s *simulator) makeScanReport(requests []referencescan.Request) *references
 	report := &referencescan.Report{AreDeletionsHeld: s.areDeletionsHeld, LastQuarantinedVolumeID: s.lastQuarantinedVolumeID}
 	for _, request := range requests {
 		record := request.Volume
+		if record.Id == s.deferredVolumeID {
+			report.Results, s.deferredVolumeID = append(report.Results, referencescan.Result{IsDeferred: true}), 0
+			continue
+		}
 		result := referencescan.Result{ReferencedCount: s.referencedCounts[record.Id], Infos: make([]*pb.MemberInfo, len(record.Members))}
 		var readableCount uint64
 		for slot, member := range record.Members {

@@ -116,6 +116,8 @@ type simulator struct {
 	// scannedCount adds up the volumes of all reference scans. extraScanTime is a time.Duration.
 	scannedCount  int
 	extraScanTime atomic.Int64
+	// deferredVolumeID is deferred by the next scan that requests it.
+	deferredVolumeID uint64
 	// beforeLoad, if set, is called without the mutex before a scan of the records visits one. Its error ends the scan.
 	beforeLoad func(*pb.Volume) error
 	// beforeOpenMember, if set, is called without the mutex for each OpenMember request. Its error is the answer.

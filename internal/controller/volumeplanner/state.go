@@ -88,7 +88,7 @@ func (s *state) updateHealth(v *volume) volumestate.Assessment {
 	setCountedFlag(&v.isDegraded, &s.degradedCount, assessment.IsDegraded)
 	setCountedFlag(&v.isUnavailable, &s.unavailableCount, assessment.IsUnavailable)
 	setCountedFlag(&v.mayLackChunks, &s.incompleteCount, assessment.MayLackChunks)
-	s.risks.updateVolume(v, assessment.Usable,
+	s.risks.updateVolume(v, assessment,
 		assessment.IsDegraded && !assessment.IsUnavailable && assessment.Scan == volumestate.ScanRequired && s.losses[v] == nil)
 	s.evaluatePlacement(v)
 	setCountedFlag(&v.lacksCopies, &s.narrowCount, !v.isDegraded && !v.isMisplaced && len(v.disks) < s.getRequiredSlotCount(v))
