@@ -68,6 +68,7 @@ type SiteSummary struct {
 	SecondaryCount  uint64  `json:"secondary_count"`
 	FencedCount     uint64  `json:"fenced_count"`
 	IncompleteCount uint64  `json:"incomplete_count"`
+	PausedCount     uint64  `json:"paused_count"`
 	IsUnreachable   bool    `json:"unreachable"`
 	LagSeconds      float64 `json:"lag_seconds"`
 	PendingBytes    int64   `json:"pending_bytes"`
@@ -80,7 +81,7 @@ func describePeers(peers []*pb.PeerSummary) (summaries []SiteSummary) {
 		summaries = append(summaries, SiteSummary{
 			Peer: peer.Name, PrimaryCount: peer.PrimaryCount, SecondaryCount: peer.SecondaryCount, FencedCount: peer.FencedCount,
 			IncompleteCount: peer.IncompleteCount, IsUnreachable: peer.IsUnreachable, LagSeconds: clock.ConvertMicroseconds(peer.LagUs).Seconds(),
-			PendingBytes: peer.PendingBytes, DivergedCount: peer.DivergedCount, ReceivedBytes: peer.ReceivedBytes,
+			PendingBytes: peer.PendingBytes, DivergedCount: peer.DivergedCount, ReceivedBytes: peer.ReceivedBytes, PausedCount: peer.PausedCount,
 		})
 	}
 	return summaries

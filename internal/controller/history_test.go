@@ -52,3 +52,25 @@ func TestBucketHistoryIsBoundedAndEndsWithItsBucket(t *testing.T) {
 		require.Empty(t, listHistories())
 	})
 }
+
+func TestHistoryOmitsAnEarlierBucketWithItsNameAndIsStoredSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		formerID := c.createBucket(1).Id
+		require.NoError(t, c.deleteBucket())
+		currentID := c.createBucket(1).Id
+		report := &pb.UsageReport{ControllerId: c.nodes[1].GetControllerID(), ReporterId: 1, Sequence: 1}
+		for bucketID, count := range map[uint64]uint64{formerID: 100, currentID: 10, 0: 1} {
+			hours := []*pb.BucketHour{{Hour: 500_000, FailedCount: count}}
+			report.Histories = append(report.Histories, &pb.BucketHistory{Name: "bucket", BucketId: bucketID, Hours: hours})
+		}
+		c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ReportUsage{ReportUsage: report}})
+		time.Sleep(3 * time.Second)
+		result, err := c.querySystem(c.ctx, keys.MakeSystemKey(),
+			&pb.SystemQuery{Operation: &pb.SystemQuery_ListBucketHistories{ListBucketHistories: &pb.ListBucketHistories{Limit: 1}}})
+		require.NoError(t, err)
+		require.Len(t, result.BucketHistories, 1)
+		require.EqualValues(t, 11, result.BucketHistories[0].Hours[0].FailedCount)
+		require.Zero(t, result.BucketHistories[0].BucketId, "earlier releases do not know the field")
+	})
+}

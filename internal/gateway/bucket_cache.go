@@ -78,6 +78,12 @@ func (g *Gateway) GuessTenant(name string) (tenant string, found bool) {
 	return object.GetTenantName(entry), true
 }
 
+// GuessBucketID returns the last known ID of the bucket with that name, or 0.
+func (g *Gateway) GuessBucketID(name string) uint64 {
+	entry, _ := g.bucketIDs.getEntry(name)
+	return entry.GetId()
+}
+
 // resolveBucket returns the ID of a bucket, which is possibly stale. It refuses only after a lookup, because the
 // grant may be for a later bucket than the cached one.
 func (g *Gateway) resolveBucket(ctx context.Context, name string) (uint64, error) {

@@ -16,11 +16,15 @@ import (
 const maxUsageReportInterval = 2 * time.Second
 
 // reportUsage sends the traffic of accounts and buckets to the controller. It repeats a report until that is answered. The report
-// names its controller, so a later one ignores it, and nothing is counted twice.
+// names its controller, so a later one ignores it, and nothing is counted twice. So the traffic stays in the server's table
+// while no controller answers.
 func (n *Node) reportUsage(ctx context.Context, server *s3api.Server) {
 	report, isPending := &pb.UsageReport{ReporterId: object.NewRandomID()}, false
 	for clock.WaitForDuration(ctx, min(systemstate.GetUsageInterval(n.member.GetSettings())/2, maxUsageReportInterval)) == nil {
 		if !isPending {
+			if !server.HasTraffic() || n.member.ConfirmTime(ctx) != nil {
+				continue
+			}
 			report.ControllerId, report.Sequence = n.member.GetControllerID(), report.Sequence+1
 			report.Days, report.Histories = server.TakeTraffic()
 		}

@@ -2318,6 +2318,7 @@ type PeerSummary struct {
 	DivergedCount uint64 `protobuf:"varint,9,opt,name=diverged_count,json=divergedCount,proto3" json:"diverged_count,omitempty"`
 	// The bytes that this controller has had fetched from the peer.
 	ReceivedBytes uint64 `protobuf:"varint,10,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	PausedCount   uint64 `protobuf:"varint,11,opt,name=paused_count,json=pausedCount,proto3" json:"paused_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2418,6 +2419,13 @@ func (x *PeerSummary) GetDivergedCount() uint64 {
 func (x *PeerSummary) GetReceivedBytes() uint64 {
 	if x != nil {
 		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *PeerSummary) GetPausedCount() uint64 {
+	if x != nil {
+		return x.PausedCount
 	}
 	return 0
 }
@@ -2706,7 +2714,7 @@ const file_site_proto_rawDesc = "" +
 	"\rcontact_error\x18\x06 \x01(\tR\fcontactError\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18\a \x01(\bR\tisLagging\x12!\n" +
-	"\flacks_access\x18\b \x01(\bR\vlacksAccess\"\xee\x02\n" +
+	"\flacks_access\x18\b \x01(\bR\vlacksAccess\"\x91\x03\n" +
 	"\vPeerSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rprimary_count\x18\x02 \x01(\x04R\fprimaryCount\x12'\n" +
@@ -2718,7 +2726,8 @@ const file_site_proto_rawDesc = "" +
 	"\rpending_bytes\x18\b \x01(\x03R\fpendingBytes\x12%\n" +
 	"\x0ediverged_count\x18\t \x01(\x04R\rdivergedCount\x12%\n" +
 	"\x0ereceived_bytes\x18\n" +
-	" \x01(\x04R\rreceivedBytes\"\xe8\x01\n" +
+	" \x01(\x04R\rreceivedBytes\x12!\n" +
+	"\fpaused_count\x18\v \x01(\x04R\vpausedCount\"\xe8\x01\n" +
 	"\fSiteResponse\x126\n" +
 	"\n" +
 	"invitation\x18\x01 \x01(\v2\x16.rangestore.InvitationR\n" +

@@ -863,6 +863,7 @@ func (m *PeerSummary) CloneVT() *PeerSummary {
 	r.PendingBytes = m.PendingBytes
 	r.DivergedCount = m.DivergedCount
 	r.ReceivedBytes = m.ReceivedBytes
+	r.PausedCount = m.PausedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2408,6 +2409,9 @@ func (this *PeerSummary) EqualVT(that *PeerSummary) bool {
 		return false
 	}
 	if this.ReceivedBytes != that.ReceivedBytes {
+		return false
+	}
+	if this.PausedCount != that.PausedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4730,6 +4734,11 @@ func (m *PeerSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PausedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ReceivedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
 		i--
@@ -5872,6 +5881,9 @@ func (m *PeerSummary) SizeVT() (n int) {
 	}
 	if m.ReceivedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
+	}
+	if m.PausedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PausedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11518,6 +11530,25 @@ func (m *PeerSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceivedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedCount", wireType)
+			}
+			m.PausedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

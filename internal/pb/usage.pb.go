@@ -407,9 +407,11 @@ func (x *BucketHour) GetLastErrorUs() int64 {
 
 // BucketHistory has the hours with a write or a failure, in any order.
 type BucketHistory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Hours         []*BucketHour          `protobuf:"bytes,2,rep,name=hours,proto3" json:"hours,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hours []*BucketHour          `protobuf:"bytes,2,rep,name=hours,proto3" json:"hours,omitempty"`
+	// Only in a UsageReport: the bucket that had the name, or 0 if the gateway does not know it.
+	BucketId      uint64 `protobuf:"varint,3,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *BucketHistory) GetHours() []*BucketHour {
 		return x.Hours
 	}
 	return nil
+}
+
+func (x *BucketHistory) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
 }
 
 type BucketHistories struct {
@@ -593,10 +602,11 @@ const file_usage_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12!\n" +
 	"\ffailed_count\x18\x04 \x01(\x04R\vfailedCount\x12&\n" +
 	"\x0flast_error_code\x18\x05 \x01(\tR\rlastErrorCode\x12\"\n" +
-	"\rlast_error_us\x18\x06 \x01(\x03R\vlastErrorUs\"Q\n" +
+	"\rlast_error_us\x18\x06 \x01(\x03R\vlastErrorUs\"n\n" +
 	"\rBucketHistory\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x05hours\x18\x02 \x03(\v2\x16.rangestore.BucketHourR\x05hours\"J\n" +
+	"\x05hours\x18\x02 \x03(\v2\x16.rangestore.BucketHourR\x05hours\x12\x1b\n" +
+	"\tbucket_id\x18\x03 \x01(\x04R\bbucketId\"J\n" +
 	"\x0fBucketHistories\x127\n" +
 	"\thistories\x18\x01 \x03(\v2\x19.rangestore.BucketHistoryR\thistories\"J\n" +
 	"\x13ListBucketHistories\x12\x1d\n" +

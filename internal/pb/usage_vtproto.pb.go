@@ -160,6 +160,7 @@ func (m *BucketHistory) CloneVT() *BucketHistory {
 	}
 	r := new(BucketHistory)
 	r.Name = m.Name
+	r.BucketId = m.BucketId
 	if rhs := m.Hours; rhs != nil {
 		tmpContainer := make([]*BucketHour, len(rhs))
 		for k, v := range rhs {
@@ -427,6 +428,9 @@ func (this *BucketHistory) EqualVT(that *BucketHistory) bool {
 				return false
 			}
 		}
+	}
+	if this.BucketId != that.BucketId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -844,6 +848,11 @@ func (m *BucketHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BucketId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Hours) > 0 {
 		for iNdEx := len(m.Hours) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Hours[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1102,6 +1111,9 @@ func (m *BucketHistory) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BucketId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2019,6 +2031,25 @@ func (m *BucketHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketId", wireType)
+			}
+			m.BucketId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,8 @@ type callTraffic struct {
 type trafficKey struct {
 	bucket, accountID string
 	hour              uint32
+	// bucketID is 0 if it is unknown.
+	bucketID uint64
 }
 
 type trafficEntry struct {
@@ -62,6 +64,13 @@ func (t *trafficTable) getEntryLocked(key trafficKey, isKnownBucket bool) *traff
 	return t.entries[key]
 }
 
+// HasTraffic reports whether anything has been counted since the last TakeTraffic.
+func (s *Server) HasTraffic() bool {
+	s.traffic.mutex.Lock()
+	defer s.traffic.mutex.Unlock()
+	return len(s.traffic.entries) > 0
+}
+
 // TakeTraffic returns what has been counted since the previous call.
 func (s *Server) TakeTraffic() (days []*pb.UsageDay, histories []*pb.BucketHistory) {
 	s.traffic.mutex.Lock()
@@ -71,7 +80,7 @@ func (s *Server) TakeTraffic() (days []*pb.UsageDay, histories []*pb.BucketHisto
 	for key, entry := range entries {
 		if entry.history.SizeVT() > 0 {
 			entry.history.Hour = key.hour
-			histories = append(histories, &pb.BucketHistory{Name: key.bucket, Hours: []*pb.BucketHour{&entry.history}})
+			histories = append(histories, &pb.BucketHistory{Name: key.bucket, BucketId: key.bucketID, Hours: []*pb.BucketHour{&entry.history}})
 		}
 		if key.accountID != "" {
 			entry.usage.AccountId, entry.usage.Day = key.accountID, object.GetDay(object.GetHourStart(key.hour))
@@ -110,9 +119,14 @@ func (c *call) recordTraffic(err error, duration time.Duration) {
 		_, isKnownBucket = c.server.buckets.GetValue(c.bucket)
 	}
 	endedAt, table := c.now.Add(duration).UnixMicro(), &c.server.traffic
+	key := trafficKey{bucket: c.bucket, accountID: traffic.accountID, hour: object.GetHour(endedAt)}
+	// A request that was refused before it reached a range has not refreshed the cached ID.
+	if traffic.isAuthorized && (isFailure || traffic.written != nil) {
+		key.bucketID = c.server.gateway.GuessBucketID(c.bucket)
+	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	entry := table.getEntryLocked(trafficKey{c.bucket, traffic.accountID, object.GetHour(endedAt)}, isKnownBucket)
+	entry := table.getEntryLocked(key, isKnownBucket)
 	if entry == nil {
 		return
 	}
@@ -139,7 +153,7 @@ func (c *call) recordRunningTransfer() {
 	if c.traffic.accountID == "" {
 		return
 	}
-	key, table := trafficKey{c.bucket, c.traffic.accountID, object.GetHour(c.getCurrentTime().UnixMicro())}, &c.server.traffic
+	key, table := trafficKey{bucket: c.bucket, accountID: c.traffic.accountID, hour: object.GetHour(c.getCurrentTime().UnixMicro())}, &c.server.traffic
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	c.traffic.moveBytes(&table.getEntryLocked(key, true).usage)

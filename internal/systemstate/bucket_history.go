@@ -24,10 +24,10 @@ func (t *transaction) addBucketHistories(request *pb.BucketHistories) {
 	}
 }
 
-// HasBucket reports whether a bucket has the name. It requires cluster version 5.
-func HasBucket(view statemachine.View, name string) (bool, error) {
+// FindBucketID returns 0 if no bucket has the name. It requires cluster version 5.
+func FindBucketID(view statemachine.View, name string) (uint64, error) {
 	header, err := readRecord[pb.Bucket](view, makeRecordKey(kindBucketHeader, name))
-	return header != nil, err
+	return header.GetId(), err
 }
 
 func listBucketHistories(view statemachine.View, list *pb.ListBucketHistories) ([]*pb.BucketHistory, error) {

@@ -16,7 +16,12 @@
 
 **Cause.** A gateway addresses its report to the last controller that it knows. The next one drops it, so that nothing counts twice.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueHistoryLosesTheRequestsOfAnOutage`.
+**Fix.** A gateway takes its traffic into a report only after the controller has answered a new heartbeat, so the requests of an outage wait in its table.
+The controller stores the histories every 2 s instead of every 30 s while one command holds them all, which is up to 256 buckets.
+Storing each reporter's sequence would make the count exact, but needs a new record for every gateway's boot, and its expiry.
+
+**Cost.** One more heartbeat every 2 s from a gateway with traffic, and one small command. A stop still loses the last 4 s, or 32 s with more active buckets. The manual states that.
+Test: `TestHistoryHasTheRequestsOfAnOutageAndNoneOfAnEarlierBucket`.
 
 ## A recreated bucket shows its predecessor's history
 
@@ -24,7 +29,9 @@
 
 **Cause.** Pending reports name a bucket, and not its ID.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueRecreatedBucketGetsTheHistoryOfItsPredecessor`.
+**Fix.** A report has the ID that the gateway has cached, and the controller drops the terms of another ID. A request that was refused before it reached a range
+has no ID, because the cached one may be old: a failure in the last seconds before a deletion can still count for the successor. Comparing times instead could not split a report that has requests to both buckets.
+Test: `TestHistoryOmitsAnEarlierBucketWithItsNameAndIsStoredSoon`.
 
 ## The console understates the trouble of a link
 
@@ -32,7 +39,8 @@
 
 **Cause.** Only the lag causes a check, and pending bytes are those that the secondary last reported. A site's summary has no field for a pause.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueUnreachableSiteCausesNoCheck`, `TestKnownIssueSummaryOfASiteOmitsAPause`.
+**Fix.** The check `site_unreachable` warns after 10 s. The summary counts paused links, and the console shows the pending bytes of an unreachable site as unknown.
+Tests: `TestUnreachableSiteIsReportedBeforeItLags`, `TestSummaryOfASiteCountsPausedLinks`.
 
 ## The console has three faults of display
 
@@ -40,7 +48,8 @@
 
 **Cause.** The style for old values omits that table, rows are updated by position, and every draining node is listed.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueConsoleShowsOldStatesOfSitesAsCurrent`, `TestKnownIssueConsoleMovesTheFocusInTheBucketList`, `TestKnownIssueConsoleListsAFinishedDrainAsARepair`.
+**Fix.** The table is dimmed with the others, the focus follows its bucket's name or moves to the first added row, and a drain without remaining work is omitted.
+Tests, in a browser: `TestConsoleMarksPausedAndOutdatedStatesOfSites`, `TestConsoleKeepsTheFocusInTheBucketList`, `TestConsoleListsOnlyUnfinishedDrainsAsRepairs`.
 
 Two more reports describe the design. A secondary's history omits replicated bytes, because it covers the S3 requests of its own site, as the manual says.
 The prefetched parts of an aborted upload remain for `prefetchLease`, one hour.

@@ -108,3 +108,28 @@ func TestLatencyOmitsTheTransferOfASmallBody(t *testing.T) {
 	require.Less(t, seconds, (time.Since(startedAt) - pause).Seconds())
 	require.Contains(t, metrics, "rangestore_s3_transfer_duration_seconds_count 0\n")
 }
+
+func TestHistoryHasTheRequestsOfAnOutageAndNoneOfAnEarlierBucket(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{MetadataNodeCount: 1, StorageNodeCount: 3})
+	client := cluster.NewS3Client(0)
+	createBucket(t, client)
+	output, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("key"), Body: strings.NewReader("former")})
+	require.NoError(t, err)
+	_, err = client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("key"), VersionId: output.VersionId})
+	require.NoError(t, err)
+	_, err = client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: new(bucket)})
+	require.NoError(t, err)
+	createBucket(t, client)
+	require.NoError(t, putObject(t.Context(), client, "key", "content"))
+	openConsole(t, cluster).waitForText("#buckets", `\t7 B in 1 object\t0\t`)
+
+	cluster.GetNode("metadata-0").Kill()
+	anonymousClient := cluster.NewS3Client(1, func(options *s3.Options) {
+		options.Credentials, options.Retryer = aws.AnonymousCredentials{}, aws.NopRetryer{}
+	})
+	require.Error(t, putObject(t.Context(), anonymousClient, "key", "content"))
+	time.Sleep(3 * time.Second) // The gateway tries to report every 2 s.
+	require.NoError(t, cluster.GetNode("metadata-0").Start())
+	openConsole(t, cluster).waitForText("#buckets", `\t7 B in 1 object\t1\t`)
+}

@@ -171,7 +171,7 @@ func TestSiteKeepsLockedVersionsAndFailsBack(t *testing.T) {
 	status := runJSON[admin.Status](t, b.cluster, "status")
 	require.NotNil(t, findCheck(status, "site_lagging"))
 	require.Equal(t, []admin.SiteSummary{{
-		Peer: "a", SecondaryCount: 1, LagSeconds: status.Sites[0].LagSeconds, PendingBytes: 4000, DivergedCount: 2, ReceivedBytes: 30,
+		Peer: "a", SecondaryCount: 1, PausedCount: 1, LagSeconds: status.Sites[0].LagSeconds, PendingBytes: 4000, DivergedCount: 2, ReceivedBytes: 30,
 	}}, status.Sites)
 	b.runSite("set", "a", "--paused=false")
 	a.runSite("wait", bucket)

@@ -10,16 +10,37 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// pendingHistories is what the next commit adds to the histories of buckets, by name.
-type pendingHistories map[string]*pb.BucketHistory
+// pendingHistories is what the next commit adds to the histories of buckets, by name and by pb.BucketHistory.BucketId.
+type pendingHistories map[string]map[uint64]*pb.BucketHistory
 
 func (p pendingHistories) addTerms(terms []*pb.BucketHistory) {
 	for _, term := range terms {
 		if p[term.Name] == nil {
-			p[term.Name] = &pb.BucketHistory{Name: term.Name}
+			p[term.Name] = map[uint64]*pb.BucketHistory{}
 		}
-		object.AddHistory(p[term.Name], term)
+		if p[term.Name][term.BucketId] == nil {
+			p[term.Name][term.BucketId] = &pb.BucketHistory{}
+		}
+		object.AddHistory(p[term.Name][term.BucketId], term)
 	}
+}
+
+// sumTerms omits the terms of other buckets that have had the name.
+func (p pendingHistories) sumTerms(name string, bucketID uint64) *pb.BucketHistory {
+	sum := &pb.BucketHistory{Name: name}
+	for id, term := range p[name] {
+		if id == 0 || id == bucketID {
+			object.AddHistory(sum, term)
+		}
+	}
+	return sum
+}
+
+// hasFewHistories reports whether one command can store the pending histories.
+func (r *UsageRecorder) hasFewHistories() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.histories) <= maxLoadCount
 }
 
 // commitHistories keeps the names that clients have made up out of the log. A failure loses the pending values.
@@ -32,10 +53,10 @@ func (r *UsageRecorder) commitHistories() error {
 		terms := &pb.BucketHistories{}
 		err := r.options.Term.ReadView(func(view statemachine.View) error {
 			for _, name := range names {
-				if found, err := systemstate.HasBucket(view, name); err != nil {
+				if id, err := systemstate.FindBucketID(view, name); err != nil {
 					return err
-				} else if found {
-					terms.Histories = append(terms.Histories, pending[name])
+				} else if sum := pending.sumTerms(name, id); id != 0 && len(sum.Hours) > 0 {
+					terms.Histories = append(terms.Histories, sum)
 				}
 			}
 			return nil

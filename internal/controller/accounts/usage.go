@@ -16,6 +16,8 @@ import (
 const (
 	// maxCommitDelay bounds the traffic that a change of the controller loses, if the usage interval is longer.
 	maxCommitDelay = 30 * time.Second
+	// historyCommitDelay replaces it for the histories of few buckets.
+	historyCommitDelay = 2 * time.Second
 	// maxSampleInterval gives each day a sample, without which addSample would charge nothing for it.
 	maxSampleInterval = 12 * time.Hour
 	usageTick         = 250 * time.Millisecond
@@ -80,7 +82,7 @@ func findDay(days *[]*pb.UsageDay, accountID string, day uint32) *pb.UsageDay {
 
 // Run samples and commits until the term ends.
 func (r *UsageRecorder) Run() {
-	var sampledAt, committedAt time.Time
+	var sampledAt, committedAt, historiesCommittedAt time.Time
 	for r.options.Term.SleepFor(usageTick) {
 		interval := min(systemstate.GetUsageInterval(r.options.Term.GetState().Config.GetSettings()), maxSampleInterval)
 		isSampleDue := time.Since(sampledAt) >= interval-usageTick
@@ -91,6 +93,9 @@ func (r *UsageRecorder) Run() {
 		if isSampleDue || time.Since(committedAt) >= maxCommitDelay {
 			committedAt = time.Now()
 			logFailure(r.options, "usage commit failed", errors.Join(r.commitPending(), r.commitHistories()))
+		} else if time.Since(historiesCommittedAt) >= historyCommitDelay && r.hasFewHistories() {
+			historiesCommittedAt = time.Now()
+			logFailure(r.options, "usage commit failed", r.commitHistories())
 		}
 	}
 }

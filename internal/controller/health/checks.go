@@ -168,6 +168,8 @@ func getCheckDefinition(code string) checkDefinition {
 		// checkSecretRotation sets the next two remedies.
 		CodeSecretRotating: {warning, false, "Nodes in an unfinished rotation of the cluster secret", ""},
 		CodeSecretPurging:  {warning, false, "Nodes whose disks the old cluster secret still opens", ""},
+		CodeSiteUnreachable: {warning, false, "Linked buckets whose other site does not answer",
+			"Run `rangestore site status` for the error. Check the other site, the network and the certificates."},
 		CodeSiteLagging: {warning, false, "Buckets whose secondary is behind by more than --max-lag",
 			"Run `rangestore site status`. Check the link to the peer, and the --bandwidth and --paused of `rangestore site set` at the secondary."},
 		CodeSiteBlocked: {warning, false, "Buckets whose secondary cannot continue",

@@ -9,10 +9,11 @@ import (
 
 // The codes of the checks of linked buckets.
 const (
-	CodeSiteLagging  = "site_lagging"
-	CodeSiteBlocked  = "site_blocked"
-	CodeSiteNoAccess = "site_no_access"
-	CodeBucketFenced = "bucket_fenced"
+	CodeSiteUnreachable = "site_unreachable"
+	CodeSiteLagging     = "site_lagging"
+	CodeSiteBlocked     = "site_blocked"
+	CodeSiteNoAccess    = "site_no_access"
+	CodeBucketFenced    = "bucket_fenced"
 )
 
 func (l *checkList) checkLinks(links []*pb.LinkStatus) {
@@ -21,7 +22,9 @@ func (l *checkList) checkLinks(links []*pb.LinkStatus) {
 		case status.Link.Role == pb.LinkRole_LINK_ROLE_FENCED:
 			l.addFinding(CodeBucketFenced, 1, "bucket %q: site %s has been promoted", status.Bucket, peer)
 			continue
-		case status.Pull.BlockingReason != "" && !status.IsUnreachable:
+		case status.IsUnreachable:
+			l.addFinding(CodeSiteUnreachable, 1, "bucket %q with site %s", status.Bucket, peer)
+		case status.Pull.BlockingReason != "":
 			l.addFinding(CodeSiteBlocked, 1, "bucket %q with site %s: %s", status.Bucket, peer, status.Pull.BlockingReason)
 		}
 		if status.LacksAccess {

@@ -142,6 +142,9 @@ func (m *Manager) SummarizeLinks(links []*pb.LinkStatus) []*pb.PeerSummary {
 		if !pull.IsComplete {
 			summary.IncompleteCount++
 		}
+		if pull.IsPaused {
+			summary.PausedCount++
+		}
 		summary.LagUs = max(summary.LagUs, pull.LagUs)
 		summary.PendingBytes += pull.PendingBytes
 		summary.DivergedCount += pull.DivergedCount

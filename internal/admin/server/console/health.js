@@ -72,6 +72,10 @@ function renderRedundancy(id, { role, noun, count, degradedCount, unavailableCou
     createParagraph("muted", `${formatCount(count - degradedCount)} of ${formatQuantity(count, noun)} with full redundancy.`), ...notes);
 }
 
+// A drained node keeps the state "draining" until it is activated.
+const hasRemainingWork = (node) => node.state !== "draining" || node.blocking_cause ||
+  node.remaining_leader_count + node.remaining_replica_count + node.remaining_member_count > 0;
+
 function renderRepair({ volumes, progress, checks, range_count: rangeCount, range_redundancy: ranges, volume_redundancy: redundancy,
   volumes_loaded: areVolumesLoaded, tolerated_storage_failure_count: serviceLimit }) {
   const countFindings = (...codes) => checks.filter((check) => codes.includes(check.code)).reduce((sum, check) => sum + check.count, 0);
@@ -87,7 +91,7 @@ function renderRepair({ volumes, progress, checks, range_count: rangeCount, rang
       `${formatQuantity(volumes.degraded_count, "volume")} to repair.${describeCause(volumes.blocking_cause)}`,
     volumes.reencoding_count > 0 &&
       `${formatQuantity(volumes.reencoding_count, "volume")} with copies to re-encode; ${formatBytes(volumes.reencoded_bytes)} re-encoded by this controller.`,
-    ...progress.map((node) => `${node.name} is ${node.state}: ${node.remaining_leader_count} leaders, ${node.remaining_replica_count} replicas ` +
+    ...progress.filter(hasRemainingWork).map((node) => `${node.name} is ${node.state}: ${node.remaining_leader_count} leaders, ${node.remaining_replica_count} replicas ` +
       `and ${node.remaining_member_count} volume members remain.${describeCause(node.blocking_cause)}`),
   ].filter(Boolean);
   renderInto("repair", lines.length > 0 && createElement("h2", {}, "Repair"), ...lines.map((line) => createParagraph("", line)));
@@ -101,9 +105,10 @@ function renderSites({ sites = [] }) {
     ["Primary here", "number", (site) => formatCount(site.primary_count)],
     ["Secondary here", "number", (site) => formatCount(site.secondary_count)],
     ["Fenced", "number", (site) => formatCount(site.fenced_count)],
+    ["Paused", "number", (site) => createText(site.paused_count > 0 ? "warning" : "", formatCount(site.paused_count))],
     ["Incomplete", "number", (site) => formatCount(site.incomplete_count)],
     ["Lag", "number", (site) => `${site.lag_seconds.toFixed(1)} s`],
-    ["Pending", "number", (site) => formatBytes(site.pending_bytes)],
+    ["Pending", "number", (site) => (site.unreachable ? createUnknown() : formatBytes(site.pending_bytes))],
     ["Diverged", "number", (site) => formatCount(site.diverged_count)],
   ], sites));
 }

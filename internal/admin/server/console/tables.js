@@ -27,8 +27,11 @@ const bucketOrders = {
 
 // renderTable shows the first of matches. noun is the prefix of the element IDs.
 function renderTable(noun, columns, matches) {
-  const shown = matches.slice(0, rowLimits[noun]);
+  const shown = matches.slice(0, rowLimits[noun]), table = getElement(`${noun}s`);
+  const focusedName = table.contains(document.activeElement) ? document.activeElement.value : undefined;
   renderInto(`${noun}s`, ...createRows(columns.filter(Boolean), shown));
+  // Rows are updated by position, so the focused button may now name another bucket.
+  [...table.querySelectorAll("button.name")].find((button) => button.value === focusedName)?.focus({ preventScroll: true });
   renderInto(`${noun}-count`, `${formatCount(shown.length)} of ${formatQuantity(matches.length, getQuery(noun) ? `matching ${noun}` : noun)}`);
   getElement(`${noun}-more`).hidden = shown.length === matches.length;
 }
@@ -132,7 +135,9 @@ getElement("buckets").addEventListener("click", ({ target, currentTarget }) => {
 for (const [noun, renderList] of [["bucket", renderBuckets], ["range", renderRanges]]) {
   getElement(`${noun}-card`).addEventListener("input", renderList);
   getElement(`${noun}-more`).addEventListener("click", () => {
+    const firstAddedIndex = rowLimits[noun];
     rowLimits[noun] += addedRowCount;
     renderList();
+    getElement(`${noun}s`).querySelectorAll("button.name")[firstAddedIndex]?.focus();
   });
 }

@@ -5,25 +5,28 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rangestore/rangestore/internal/admin"
-	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
-func TestKnownIssueConsoleShowsOldStatesOfSitesAsCurrent(t *testing.T) {
+func TestConsoleMarksPausedAndOutdatedStatesOfSites(t *testing.T) {
 	t.Parallel()
 	c := openScriptedConsole(t, []jsonObject{})
-	c.setOverview(jsonObject{"sites": []admin.SiteSummary{{Peer: "primary", SecondaryCount: 1}}}, nil)
-	c.waitForText("#sites", "primary\treachable")
+	c.setOverview(jsonObject{"sites": []admin.SiteSummary{
+		{Peer: "primary", SecondaryCount: 2, PausedCount: 1}, {Peer: "secondary", PrimaryCount: 1, IsUnreachable: true},
+	}}, nil)
+	c.waitForText("#sites", `\tPaused\t.*\nprimary\treachable\t0\t2\t0\t1\t.*\t0 B\t.*\nsecondary\tunreachable\t.*\tunknown\t`)
 	c.overview.Store(nil)
 	var dimmedIDs string
 	waitUntil(t, "the nodes are marked as stale", func() bool {
 		dimmedIDs = c.evaluateScript(`["nodes", "sites", "site-card"].filter((id) => getComputedStyle(document.getElementById(id)).opacity < 1)`)
 		return strings.Contains(dimmedIDs, "nodes")
 	})
-	knownissue.RequireSymptom(t, dimmedIDs == "nodes", "a console without an answer does not mark the other sites as stale")
+	require.Equal(t, "nodes,sites", dimmedIDs)
 }
 
-func TestKnownIssueConsoleMovesTheFocusInTheBucketList(t *testing.T) {
+func TestConsoleKeepsTheFocusInTheBucketList(t *testing.T) {
 	t.Parallel()
 	var buckets []jsonObject
 	for index := range 11 {
@@ -34,7 +37,7 @@ func TestKnownIssueConsoleMovesTheFocusInTheBucketList(t *testing.T) {
 	c.waitForText("#bucket-count", "^10 of 11")
 	// Each script runs between two refreshes of the page.
 	keepsBucket := c.evaluateScript(`(() => {
-		const order = document.getElementById("bucket-order"), focused = document.querySelector("#buckets button.name"), name = focused.value;
+		const order = document.getElementById("bucket-order"), focused = document.querySelectorAll("#buckets button.name")[1], name = focused.value;
 		focused.focus();
 		order.value = "name";
 		order.dispatchEvent(new Event("input", { bubbles: true }));
@@ -47,14 +50,17 @@ func TestKnownIssueConsoleMovesTheFocusInTheBucketList(t *testing.T) {
 		return document.getElementById("buckets").contains(document.activeElement);
 	})()`)
 	c.waitForText("#bucket-count", "^11 of 11")
-	knownissue.RequireSymptom(t, keepsBucket == "false", "the focus leaves its bucket when the list is reordered")
-	knownissue.RequireSymptom(t, reachesRows == "false", `the last "Show more" drops the focus`)
+	require.Equal(t, "true", keepsBucket)
+	require.Equal(t, "true", reachesRows)
 }
 
-func TestKnownIssueConsoleListsAFinishedDrainAsARepair(t *testing.T) {
+func TestConsoleListsOnlyUnfinishedDrainsAsRepairs(t *testing.T) {
 	t.Parallel()
 	c := openScriptedConsole(t, []jsonObject{})
-	c.setOverview(jsonObject{"description": "Drained", "progress": []admin.NodeProgress{{Name: "storage-0", State: "draining"}}}, nil)
+	c.setOverview(jsonObject{"description": "Drained", "progress": []admin.NodeProgress{
+		{Name: "storage-0", State: "draining"}, {Name: "storage-1", State: "draining", RemainingMemberCount: 1},
+	}}, nil)
 	c.waitForText("#health", "^Drained")
-	knownissue.RequireSymptom(t, strings.Contains(c.getText("#repair"), "storage-0 is draining: 0 leaders"), `a drained node stays under "Repair"`)
+	require.Contains(t, c.getText("#repair"), "storage-1 is draining")
+	require.NotContains(t, c.getText("#repair"), "storage-0")
 }
