@@ -9,10 +9,10 @@ Five of the nine minutes were under the new controller, which logged 47,000 canc
 silent node, and sent the same number at its return. The first fix had removed the cost in the storage node, and left the loop in the controller.
 A roll replaces the metadata nodes first, so the new controller meets old storage nodes.
 
-**Fix.** A node that falls silent while it has tasks gets half its capacity for them, down to that of one disk. It regains one comparison per tick
-while it is online, and everything when it restarts.
+**Fix.** A node that falls silent while it has tasks gets half its capacity for them, down to that of one disk. It regains one comparison with each
+heartbeat, and everything when it restarts.
 
-**Cost.** A node that was only cut off during repairs also returns with half its capacity. With 36 disks it has all again after a minute.
+**Cost.** A node that was only cut off during repairs also returns with half its capacity. With 36 disks it has all again after five minutes.
 
 **Rejected.**
 

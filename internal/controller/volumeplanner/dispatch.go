@@ -127,12 +127,12 @@ func (n *node) getTaskCapacity() int {
 
 // adjustTaskCapacity is called once per tick, before the disks of n are visited. The tasks themselves may have made n miss its
 // heartbeats, so each such silence halves its capacity. Otherwise they would all be canceled and sent again without end.
-func (n *node) adjustTaskCapacity(previous condition, hasRestarted bool) {
+func (n *node) adjustTaskCapacity(previous condition, isNewReport, hasRestarted bool) {
 	switch {
 	case hasRestarted:
 		n.withheldTaskLoad = 0
 	case n.condition == conditionOnline:
-		n.withheldTaskLoad = max(n.withheldTaskLoad-checkTaskLoad, 0)
+		n.withheldTaskLoad = max(n.withheldTaskLoad-convertBool(isNewReport)*checkTaskLoad, 0)
 	case previous == conditionOnline && len(n.taskCancels) > 0 && n.getTaskCapacity() > taskLoadPerDisk:
 		n.withheldTaskLoad += n.getTaskCapacity() / 2
 	}

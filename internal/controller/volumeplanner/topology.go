@@ -263,7 +263,7 @@ func (s *state) observeNode(n *node, status *pb.NodeStatus, changes []diskChange
 	}
 	isNewReport := status.GetHasReported() && status.Report != n.report
 	hasRestarted := isNewReport && n.report != nil && n.report.BootId != status.Report.BootId
-	if n.adjustTaskCapacity(previousCondition, hasRestarted); n.condition != conditionOnline || hasRestarted {
+	if n.adjustTaskCapacity(previousCondition, isNewReport, hasRestarted); n.condition != conditionOnline || hasRestarted {
 		for cancel := range n.taskCancels {
 			(*cancel)()
 		}
