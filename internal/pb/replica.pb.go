@@ -880,6 +880,8 @@ type RaftBatch struct {
 	ReplacedStoreId uint64 `protobuf:"fixed64,24,opt,name=replaced_store_id,json=replacedStoreId,proto3" json:"replaced_store_id,omitempty"`
 	// The preceding boot, if the sender has proven that it has lost no synced write of it.
 	ProvenBootId uint64 `protobuf:"fixed64,25,opt,name=proven_boot_id,json=provenBootId,proto3" json:"proven_boot_id,omitempty"`
+	// The boots before that one for which the same holds. Earlier releases send none, and ignore them.
+	EarlierProvenBootIds []uint64 `protobuf:"fixed64,550,rep,packed,name=earlier_proven_boot_ids,json=earlierProvenBootIds,proto3" json:"earlier_proven_boot_ids,omitempty"`
 	// With recovery reports: the witnesses of the sender's boot, if it is numbered.
 	WitnessAddresses []string `protobuf:"bytes,26,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// The version of the newest set that the sender knows. A recipient with a newer one answers with witness_set.
@@ -1152,6 +1154,13 @@ func (x *RaftBatch) GetProvenBootId() uint64 {
 		return x.ProvenBootId
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetEarlierProvenBootIds() []uint64 {
+	if x != nil {
+		return x.EarlierProvenBootIds
+	}
+	return nil
 }
 
 func (x *RaftBatch) GetWitnessAddresses() []string {
@@ -1774,7 +1783,7 @@ const file_replica_proto_rawDesc = "" +
 	"\fCommitReport\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x82\x0f\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xba\x0f\n" +
 	"\tRaftBatch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\"\n" +
@@ -1815,7 +1824,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x11integrity_reports\x18\x1e \x03(\v2\x1b.rangestore.IntegrityReportR\x10integrityReports\x12#\n" +
 	"\ris_discarding\x18\x1f \x01(\bR\fisDiscarding\x12*\n" +
 	"\x11replaced_store_id\x18\x18 \x01(\x06R\x0freplacedStoreId\x12$\n" +
-	"\x0eproven_boot_id\x18\x19 \x01(\x06R\fprovenBootId\x12+\n" +
+	"\x0eproven_boot_id\x18\x19 \x01(\x06R\fprovenBootId\x126\n" +
+	"\x17earlier_proven_boot_ids\x18\xa6\x04 \x03(\x06R\x14earlierProvenBootIds\x12+\n" +
 	"\x11witness_addresses\x18\x1a \x03(\tR\x10witnessAddresses\x12/\n" +
 	"\x13witness_set_version\x18\x9d\x04 \x01(\x04R\x11witnessSetVersion\x128\n" +
 	"\vwitness_set\x18\x9e\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +

@@ -324,6 +324,11 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 		}
 		r.IntegrityReports = tmpContainer
 	}
+	if rhs := m.EarlierProvenBootIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierProvenBootIds = tmpContainer
+	}
 	if rhs := m.WitnessAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1077,6 +1082,15 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 	}
 	if !this.WitnessSet.EqualVT(that.WitnessSet) {
 		return false
+	}
+	if len(this.EarlierProvenBootIds) != len(that.EarlierProvenBootIds) {
+		return false
+	}
+	for i, vx := range this.EarlierProvenBootIds {
+		vy := that.EarlierProvenBootIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if p, q := this.AvailableBytes, that.AvailableBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
@@ -1989,6 +2003,17 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.EarlierProvenBootIds) > 0 {
+		for iNdEx := len(m.EarlierProvenBootIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierProvenBootIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierProvenBootIds)*8))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.WitnessSet != nil {
 		size, err := m.WitnessSet.MarshalToSizedBufferVT(dAtA[:i])
@@ -3232,6 +3257,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if m.WitnessSet != nil {
 		l = m.WitnessSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.EarlierProvenBootIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlierProvenBootIds)*8)) + len(m.EarlierProvenBootIds)*8
 	}
 	if m.AvailableBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AvailableBytes))
@@ -6051,6 +6079,58 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 550:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlierProvenBootIds = append(m.EarlierProvenBootIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlierProvenBootIds) == 0 {
+					m.EarlierProvenBootIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlierProvenBootIds = append(m.EarlierProvenBootIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierProvenBootIds", wireType)
+			}
 		case 650:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)

@@ -189,7 +189,7 @@ func (b *Boot) stampBatch(batch *pb.RaftBatch) {
 	verdict := b.getVerdict()
 	batch.WitnessSetVersion = verdict.WitnessSet.GetVersion()
 	if len(verdict.ProvenBootIDs) > 0 {
-		batch.ProvenBootId = verdict.ProvenBootIDs[0]
+		batch.ProvenBootId, batch.EarlierProvenBootIds = verdict.ProvenBootIDs[0], verdict.ProvenBootIDs[1:]
 	}
 	if len(batch.RecoveryReports) > 0 {
 		batch.WitnessAddresses = verdict.WitnessAddresses

@@ -67,7 +67,7 @@
 //   - The leader's store has contact with at most half as many storage nodes and gateways as a peer: It transfers its leaderships.
 //     With a smaller difference it does so after 2.5 s.
 //   - A follower's store is silent, or returns: Nothing wakes, except the ranges in which it lags. After a restart it lags in
-//     every range until it has responded there, because its disk may lack the replica.
+//     every range until it has responded there, because its disk may lack the replica, and until the range has recorded its boot.
 //   - A process resumes from a pause: Nothing: timeouts count its own ticks.
 //   - A node shuts down: It transfers its leaderships first.
 //

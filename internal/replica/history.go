@@ -18,6 +18,8 @@ const (
 	entryKindHistory byte = 16
 	// continuityTimeoutTicks bounds the wait for a live voter that does not acknowledge the leader.
 	continuityTimeoutTicks = 30
+	// bootRecordsPerTick is how many of a store's ranges may ask a restarted follower for an acknowledgment in one tick.
+	bootRecordsPerTick = 400
 )
 
 var historySchema = clusterversion.NewSchema(&pb.HistoryChange{})
@@ -240,11 +242,31 @@ func (r *replica) isBootRecorded(bootID uint64) bool {
 	return slices.Contains(r.applied.History.GetBootIds(), bootID)
 }
 
-// isVoterIntact reports whether a voter has acknowledged the leader from a recorded boot, or from its proven successor.
+// isVoterIntact reports whether a voter has acknowledged the leader from a recorded boot, or from a proven successor of one.
 func (r *replica) isVoterIntact(replicaID uint64) bool {
 	m := r.findMember(replicaID)
 	bootID := r.getAcknowledgedBoot(m)
-	return bootID != 0 && (r.isBootRecorded(bootID) || r.isBootRecorded(r.store.getProvenPredecessor(m.peer, bootID)))
+	return bootID != 0 && (r.isBootRecorded(bootID) || slices.ContainsFunc(r.store.listProvenPredecessors(m.peer, bootID), r.isBootRecorded))
+}
+
+// awaitsBootRecord reports whether the history of a serving range lacks the current boot of a follower. That follower would not
+// help a successor of the leader to serve without the witnesses.
+func (r *replica) awaitsBootRecord(m *raftMember) bool {
+	return m.isListed && m.peer != nil && r.isServing() && !r.isBootRecorded(m.peer.bootID.Load())
+}
+
+// requestAcknowledgment sends an empty append to a restarted follower that has the whole log, and to which Raft would send only
+// heartbeats. checkContinuity then records its boot. The ranges of a store take turns, which bounds the entries per tick.
+func (r *replica) requestAcknowledgment(m *raftMember) {
+	if !r.awaitsBootRecord(m) || m.match != r.log.last.index || m.peer.isUnresponsive() {
+		return
+	}
+	turnCount := 1 + uint64(len(r.store.registry.listRoutes())/bootRecordsPerTick)
+	if r.store.getTick()%turnCount == r.rangeID%turnCount {
+		emptyAppend := newRaftMessage(raftpb.MsgApp, r.replicaID, m.replicaID, r.log.term)
+		emptyAppend.LogTerm, emptyAppend.Index, emptyAppend.Commit = new(r.log.last.term), new(r.log.last.index), new(r.log.commit)
+		r.sendMessage(m, emptyAppend, 0)
+	}
 }
 
 // listAcknowledgedBoots returns the boots in which the members have acknowledged this term or the history before it.

@@ -29,41 +29,6 @@ func evaluateScript(t *testing.T, domainSize int, script func(*simulation, keys.
 	return result
 }
 
-func (s *simulation) restartNodeCleanly(index int) {
-	s.nodes[index].restartFrom(s.nodes[index].stopCleanly())
-	s.runTicks(recoveryTestTicks, s.listAll()...)
-}
-
-func TestKnownIssueDomainLossAfterARestartStopsAnIdleRange(t *testing.T) {
-	survivesDomainLoss := func(isIdle bool) bool {
-		return evaluateScript(t, 3, func(s *simulation, key keys.RangeKey) bool {
-			if s.restartNodeCleanly(0); !isIdle {
-				require.True(t, s.tryWriteAmong(key, s.listAll()...))
-			}
-			s.setWitnessesDown(0, 1, 2)
-			return s.tryWriteAmong(key, 0, 2)
-		})
-	}
-	require.True(t, survivesDomainLoss(false))
-	knownissue.RequireSymptom(t, !survivesDomainLoss(true), "an idle range awaits a majority of the witnesses after a restart and a failover")
-}
-
-// A resumption that is not intact resets the change feeds of the range.
-func TestKnownIssueTwoCleanRestartsCountAsLostWrites(t *testing.T) {
-	isIntactAfter := func(restartCount int) bool {
-		return evaluateScript(t, 0, func(s *simulation, key keys.RangeKey) bool {
-			for range restartCount {
-				s.restartNodeCleanly(0)
-			}
-			s.isLastEraIntact = true
-			require.True(t, s.tryWriteAmong(key, 0, 2))
-			return s.isLastEraIntact
-		})
-	}
-	require.True(t, isIntactAfter(1))
-	knownissue.RequireSymptom(t, !isIntactAfter(2), "a failover after two clean restarts of a follower counts as a possible rollback")
-}
-
 func TestKnownIssueOneFailureDomainMakesEveryWitnessRequired(t *testing.T) {
 	resumesWithoutOneWitness := func(domainSize int) bool {
 		return evaluateScript(t, domainSize, func(s *simulation, key keys.RangeKey) bool {

@@ -170,7 +170,7 @@ func (r *replica) isStalledFollower(m *raftMember) bool {
 
 func (r *replica) listLaggingStores() (storeIDs []uint64) {
 	for _, m := range r.members {
-		if m.isListed && m.peer != nil && (!r.isKeepingUp(m) || r.getMemberCondition(m) != conditionIntact) {
+		if m.isListed && m.peer != nil && (!r.isKeepingUp(m) || r.getMemberCondition(m) != conditionIntact || r.awaitsBootRecord(m)) {
 			storeIDs = append(storeIDs, m.peer.storeID)
 		}
 	}
@@ -238,6 +238,7 @@ func (r *replica) tickLeader() {
 			m.stalledTickCount = 0
 		}
 		m.matchAtTick = m.match
+		r.requestAcknowledgment(m)
 	}
 	if r.isQuiescent {
 		return
@@ -262,7 +263,8 @@ func (r *replica) canQuiesce() bool {
 		return false
 	}
 	for _, m := range r.members {
-		if m.isListed && (m.match != r.log.last.index || m.isBacklogged || !m.hasRespondedInCurrentBoot()) && !m.peer.isUnresponsive() {
+		needsMessages := m.match != r.log.last.index || m.isBacklogged || !m.hasRespondedInCurrentBoot() || r.awaitsBootRecord(m)
+		if m.isListed && needsMessages && !m.peer.isUnresponsive() {
 			return false
 		}
 	}

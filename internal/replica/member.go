@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -98,18 +100,15 @@ func (s *Store) getBootID(listed *pb.ReplicaDescriptor) uint64 {
 	return s.bootID
 }
 
-// getProvenPredecessor returns the boot of which bootID has lost no synced write, or 0. A nil peer is the local store.
-func (s *Store) getProvenPredecessor(p *peer, bootID uint64) uint64 {
+// listProvenPredecessors returns the boots of which bootID has lost no synced write. A nil peer is the local store.
+func (s *Store) listProvenPredecessors(p *peer, bootID uint64) []uint64 {
 	if p == nil {
-		if proven := s.boot.getVerdict().ProvenBootIDs; len(proven) > 0 {
-			return proven[0]
-		}
-		return 0
+		return s.boot.getVerdict().ProvenBootIDs
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.bootID.Load() != bootID {
-		return 0
+		return nil
 	}
-	return p.provenBootID
+	return slices.Clone(p.provenBootIDs)
 }

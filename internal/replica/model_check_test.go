@@ -2,6 +2,7 @@ package replica
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -103,6 +104,7 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 		}
 		m.checkLiveness(m.keys...)
 		m.rollBackMajority()
+		m.checkBootsAreRecorded()
 		m.recordCoverage()
 	})
 }
@@ -300,6 +302,18 @@ func (m *modelRun) changeVoters(node *simulatedNode, key keys.RangeKey) {
 
 func (m *modelRun) transferLeadership(node *simulatedNode, key keys.RangeKey) {
 	node.startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: m.nodes[m.connected[len(m.connected)-1]].storeID})
+}
+
+// checkBootsAreRecorded restarts one node while all ranges are idle.
+func (m *modelRun) checkBootsAreRecorded() {
+	node := m.nodes[m.random.IntN(len(m.nodes))]
+	m.restartNodeCleanly(node.index)
+	m.runTicks(3*silenceTicks, m.listAll()...)
+	for _, entry := range node.registry.listRoutes() {
+		if r := entry.replica; !r.isBootRecorded(node.bootID) {
+			panic(fmt.Errorf("range %x has not recorded the boot of node %d\n%s", r.rangeID, node.index, m.describeReplicas()))
+		}
+	}
 }
 
 func (m *modelRun) recordCoverage() {
