@@ -118,7 +118,7 @@ func (r *replica) runFollowerStep() (hasStepped bool) {
 
 func (r *replica) canLead() bool {
 	role := r.record.Range.Replicas[findReplicaIndex(r.record.Range, r.replicaID)].Role
-	return role != roleLearner && !r.recovery.isUnelectable(r.log.last) && !r.store.isHandingOver.Load()
+	return role != roleLearner && !r.recovery.isUnelectable(r.getCreditedPosition()) && !r.store.isHandingOver.Load()
 }
 
 func (r *replica) campaignIfDue(tick uint64) bool {

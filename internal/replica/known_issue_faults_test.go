@@ -7,7 +7,6 @@ import (
 
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/knownissue"
-	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // evaluateScript returns the result of script for 3 voters and 5 witnesses, of which the first domainSize share a failure domain.
@@ -39,27 +38,6 @@ func TestKnownIssueOneFailureDomainMakesEveryWitnessRequired(t *testing.T) {
 	}
 	require.True(t, resumesWithoutOneWitness(0))
 	knownissue.RequireSymptom(t, !resumesWithoutOneWitness(listedWitnessCount), "4 of 5 witnesses of one failure domain resume no range")
-}
-
-// This is figure 8 of the Raft paper. Node 2 keeps an uncommitted entry of a term above that of the last committed write.
-func TestKnownIssueUncommittedEntryMarksAnIntactDiskAsDiverged(t *testing.T) {
-	isDiverged := evaluateScript(t, 0, func(s *simulation, key keys.RangeKey) bool {
-		s.nodes[1].startWrite(key)
-		s.deliverAllBatches(1)
-		s.inFlight = nil
-		s.isMessageLost = func(_ int, m message) bool { return len(m.Entries) > 0 }
-		s.electLeader(key, 2, 0)
-		require.True(t, s.nodes[2].findReplica(key).isLeader())
-
-		s.isMessageLost = nil
-		s.restartNodes(nil, 1)
-		s.runTicks(2*recoveryTestTicks, 0, 1)
-		require.True(t, s.nodes[1].isLeaderOf(key))
-		s.restartNodes(nil, 2)
-		s.runTicks(recoveryTestTicks, s.listAll()...)
-		return s.nodes[2].boot.GetBlockReason() == pb.BootBlockReason_BOOT_BLOCK_REASON_DIVERGED_DISK && !s.tryWriteAmong(key, 0, 2)
-	})
-	knownissue.RequireSymptom(t, isDiverged, "an intact disk counts as diverged, and does not vote")
 }
 
 // Node 1 never stops, and has every write. The quarantine of a damaged store leaves an empty one, like eraseDisk.

@@ -59,7 +59,7 @@ type modelRun struct {
 type modelCoverage struct {
 	writes, snapshots, splits, membershipChanges, jointRestores, victimChanges, erasures atomic.Int64
 	refusedRollbacks, witnessChanges, provenBoots, resumptions, refusedResumptions       atomic.Int64
-	confirmedCallerReads, refutedCallerReads                                             atomic.Int64
+	confirmedCallerReads, refutedCallerReads, supersededTails                            atomic.Int64
 }
 
 func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) any {
@@ -104,6 +104,7 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 		}
 		m.checkLiveness(m.keys...)
 		m.rollBackMajority()
+		m.restartWithSupersededTail()
 		m.checkBootsAreRecorded()
 		m.recordCoverage()
 	})
@@ -304,6 +305,21 @@ func (m *modelRun) transferLeadership(node *simulatedNode, key keys.RangeKey) {
 	node.startChange(key, &pb.ChangeRangeRequest{TransferToStoreId: m.nodes[m.connected[len(m.connected)-1]].storeID})
 }
 
+// restartWithSupersededTail tries figure 8 of the Raft paper on a random range, and restarts the node that has the superseded entry.
+func (m *modelRun) restartWithSupersededTail() {
+	key := m.keys[m.random.IntN(len(m.keys))]
+	leader := m.findLeader(key)
+	successor := m.findNode(leader.findReplica(key).record.Range.Replicas[0].Address)
+	m.supersedeTail(key, leader.index, successor.index)
+	m.changeHost(successor)
+	m.restartNodes(nil, successor.index)
+	m.runTicks(1, successor.index)
+	if r := successor.findReplica(key); r != nil && r.hasSupersededTail() {
+		m.coverage.supersededTails.Add(1)
+	}
+	m.checkLiveness(m.keys...)
+}
+
 // checkBootsAreRecorded restarts one node while all ranges are idle.
 func (m *modelRun) checkBootsAreRecorded() {
 	node := m.nodes[m.random.IntN(len(m.nodes))]
@@ -370,7 +386,7 @@ func TestModelCheck(t *testing.T) {
 	if *scheduleCount >= defaultScheduleCount {
 		require.Positive(t, min(coverage.confirmedCallerReads.Load(), coverage.refutedCallerReads.Load()))
 		require.Positive(t, min(coverage.resumptions.Load(), coverage.refusedResumptions.Load()))
-		require.Positive(t, min(coverage.witnessChanges.Load(), coverage.provenBoots.Load()))
+		require.Positive(t, min(coverage.witnessChanges.Load(), coverage.provenBoots.Load(), coverage.supersededTails.Load()))
 		require.Positive(t, min(coverage.jointRestores.Load(), coverage.victimChanges.Load(), coverage.erasures.Load(), coverage.refusedRollbacks.Load()))
 		require.Positive(t, min(coverage.writes.Load(), coverage.snapshots.Load(), coverage.splits.Load(), coverage.membershipChanges.Load()))
 	}

@@ -308,7 +308,8 @@ func (r *replica) sendRecoveryReports() {
 			RangeId: r.rangeID, ReplicaId: r.replicaID, Nonce: request.nonce, BootId: r.store.bootID, IsRecovered: !r.isRecovering(), Term: r.log.term,
 		}
 		if !r.store.boot.isDiverged() {
-			report.LastIndex, report.LastTerm, report.Range = r.log.last.index, r.log.last.term, r.newest
+			last := r.getCreditedPosition()
+			report.LastIndex, report.LastTerm, report.Range = last.index, last.term, r.newest
 			report.ExemptionEpoch = r.applied.History.GetExemptionEpoch()
 		}
 		r.store.logWriter.enqueueWrite(nil, logCompletion{reportPeer: request.sender, report: report})

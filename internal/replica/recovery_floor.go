@@ -44,26 +44,50 @@ func (f *witnessedFloor) recordReport(report *pb.RecoveryReport) {
 	}
 }
 
-// hasDivergedFromFloor reports whether the replica has committed what the witnessed history does not contain.
-func (r *replica) hasDivergedFromFloor() bool {
-	f := &r.recovery.floor
+// contradictsFloor reports whether the log lacks the entry of the floor although it is not behind that.
+func (r *replica) contradictsFloor() bool {
+	floor := r.recovery.floor.position
 	switch {
-	case f.position.index == 0:
+	case floor.index == 0 || r.log.last.isBehind(floor) || floor.index < r.applied.TruncatedIndex:
 		return false
-	case witness.HasDiverged(r.applied.History, r.applied.Progress, f.mark):
-		return true
-	case r.log.last.isBehind(f.position) || f.position.index < r.applied.TruncatedIndex:
-		return false
-	case r.log.last.index < f.position.index:
+	case r.log.last.index < floor.index:
 		return true
 	}
-	term, err := r.log.Term(f.position.index)
-	return err == nil && term != f.position.term
+	term, err := r.log.Term(floor.index)
+	return err == nil && term != floor.term
+}
+
+// hasSupersededTail reports whether only uncommitted entries contradict the floor. An intact disk has such entries if a later
+// leader has committed the entry of an earlier term, as in figure 8 of the Raft paper. That leader's entry is the mark's last
+// applied one, and every log of the same history that is not behind it has the floor.
+func (r *replica) hasSupersededTail() bool {
+	f := &r.recovery.floor
+	if r.log.commit >= f.position.index || !r.log.last.isBehind(position{f.mark.Term, f.mark.Index}) || !r.contradictsFloor() {
+		return false
+	}
+	committedTerm, err := r.log.Term(r.log.commit)
+	return err == nil && committedTerm <= f.position.term
+}
+
+// getCreditedPosition returns the end of the log, or zero while it has a superseded tail. Such a log must not pass for one that
+// has the floor. No recovery needs it: the majority that has committed the floor has every earlier entry too.
+func (r *replica) getCreditedPosition() position {
+	if r.hasSupersededTail() {
+		return position{}
+	}
+	return r.log.last
+}
+
+// hasDivergedFromFloor reports whether the replica belongs to another history than the witnessed one.
+func (r *replica) hasDivergedFromFloor() bool {
+	f := &r.recovery.floor
+	return f.position.index != 0 &&
+		(witness.HasDiverged(r.applied.History, r.applied.Progress, f.mark) || r.contradictsFloor() && !r.hasSupersededTail())
 }
 
 // needsFloorQuery reports whether the replica has to find out if any voter can be elected.
 func (r *replica) needsFloorQuery() bool {
-	return r.log.last.isBehind(r.recovery.floor.position) && !r.isLeader() && !r.hasUsableLeader()
+	return r.getCreditedPosition().isBehind(r.recovery.floor.position) && !r.isLeader() && !r.hasUsableLeader()
 }
 
 func (r *replica) queryFloor() {

@@ -371,6 +371,9 @@ func (n *simulatedNode) checkReplicas() {
 	for _, entry := range n.registry.listRoutes() {
 		r := entry.replica
 		checkSameValue(s.entryTerms, rangeEvent{r.rangeID, r.applied.Index}, r.applied.Term, "replicas applied different entries")
+		if r.recovery.hasDiverged {
+			panic(violation(fmt.Sprintf("range %x of node %d counts as diverged without a rollback", r.rangeID, n.index)))
+		}
 		if r.isLeader() {
 			checkSameValue(s.leaderBoots, rangeEvent{r.rangeID, r.log.term}, n.bootID, "a term has two leaders")
 		}
