@@ -39,19 +39,3 @@ func TestKnownIssueOneFailureDomainMakesEveryWitnessRequired(t *testing.T) {
 	require.True(t, resumesWithoutOneWitness(0))
 	knownissue.RequireSymptom(t, !resumesWithoutOneWitness(listedWitnessCount), "4 of 5 witnesses of one failure domain resume no range")
 }
-
-// Node 1 never stops, and has every write. The quarantine of a damaged store leaves an empty one, like eraseDisk.
-func TestKnownIssueLostStoreBlocksTheRecoveryOfARebootedOne(t *testing.T) {
-	isServing := evaluateScript(t, 0, func(s *simulation, key keys.RangeKey) bool {
-		require.True(t, s.writeAmong(key, 1, 2).isSuccess())
-		s.nodes[2].eraseDisk()
-		s.cutPower(0)
-		if s.tryWriteAmong(key, s.listAll()...) {
-			return true
-		}
-		s.nodes[0].confirmDisk()
-		require.True(t, s.tryWriteAmong(key, s.listAll()...))
-		return false
-	})
-	knownissue.RequireSymptom(t, !isServing, "a rebooted replica waits for a lost store until confirm-disk")
-}

@@ -106,6 +106,7 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 		m.rollBackMajority()
 		m.restartWithSupersededTail()
 		m.checkBootsAreRecorded()
+		m.rebootBesideAbsentNode()
 		m.recordCoverage()
 	})
 }

@@ -82,6 +82,11 @@ func (r *replica) continueResumption(absentID uint64) bool {
 		best = r.log.last
 	}
 	reports := widequorum.Reports{Range: r.newest, AbsentID: absentID, BestTerm: best.term, BestIndex: best.index, Epoch: r.getReportedEpoch()}
+	for _, report := range c.reports {
+		if report.IsRecovered {
+			reports.RecoveredIDs = append(reports.RecoveredIDs, report.ReplicaId)
+		}
+	}
 	if !reports.HasEveryCommit(*answer) {
 		if !s.hasLoggedRefusal {
 			s.hasLoggedRefusal = true

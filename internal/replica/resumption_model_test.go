@@ -151,6 +151,23 @@ func (m *modelRun) cutPowerWithAbsentNode(key keys.RangeKey) {
 	m.connected = m.chooseGroup(random.IntN(len(m.nodes)))
 }
 
+// rebootBesideAbsentNode lets a random group write, which may exempt any voter. The victims are then restored while the other nodes
+// keep running, except one that stays away.
+func (m *modelRun) rebootBesideAbsentNode() {
+	key := m.keys[m.random.IntN(len(m.keys))]
+	leader, images := m.findLeader(key), m.simulation.takeImages(m.victims...)
+	m.areMarksLost = true
+	for range 1 + m.random.IntN(2) {
+		m.writeKey(leader, key)
+		m.deliverAll(m.chooseGroup(leader.index)...)
+	}
+	absent := m.random.IntN(len(m.nodes))
+	m.cutPowerAndRestore(images, m.victims...)
+	m.runTicks(recoveryTestTicks, m.listAllExcept(absent)...)
+	m.writeAfterPowerLoss(key, absent, m.listAllExcept(absent))
+	m.checkLiveness(m.keys...)
+}
+
 // raiseTermOf deposes the node's replica if it leads.
 func (n *simulatedNode) raiseTermOf(key keys.RangeKey) {
 	if r := n.findReplica(key); r != nil && r.isLeader() {

@@ -405,3 +405,30 @@ func TestStarvedStoresCountTheWaitForADeadNodeInRealTime(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 never stops, and has every write. The quarantine of a damaged store leaves an empty one, like eraseDisk.
+func TestExemptReplicaRecoversBesideALostStore(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		requireResumptionScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+			images := s.takeImages(0)
+			require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			require.True(t, s.writeAmong(key, 1, 2).isSuccess())
+			if s.nodes[2].eraseDisk(); !isRestored {
+				images = nil
+			}
+			s.cutPowerAndRestore(images, 0)
+			require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			s.findLeader(key).startChange(key, &pb.ChangeRangeRequest{Voters: makeVoters(s.getStores()...)})
+		})
+	}
+}
+
+// Node 2 never stops, but is exempt. Only node 1 still has the write.
+func TestRecoveredReplicaThatIsExemptAllowsNoResumption(t *testing.T) {
+	requireResumptionNeedsRule(t, 3, defectNoExemptions, func(s *simulation, key keys.RangeKey) {
+		images := s.takeImages(0)
+		require.True(t, s.writeAmong(key, 1, 0).isSuccess())
+		s.cutPowerAndRestore(images, 0, 1)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+	})
+}

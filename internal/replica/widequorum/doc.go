@@ -4,7 +4,8 @@
 // then have its only copy. So a leader commits on a wide quorum: two voters more than the largest minority, which is 3 of 3 or
 // 4 of 5. To commit on a bare majority instead, it first has the witnesses sync an exemption that names the voter that it omits.
 // A resumption without voter X needs reports from all others, and no exemption of another voter than X. Every commit then had a
-// majority among those that report, of which one has not forgotten it.
+// majority among those that report, of which one has not forgotten it. Another exemption is harmless if recovered voters that it does
+// not name meet every wide quorum.
 //
 // Invariants:
 //

@@ -27,6 +27,8 @@ type Reports struct {
 	// Range is the newest descriptor.
 	Range    *pb.RangeDescriptor
 	AbsentID uint64
+	// RecoveredIDs are the replicas that have reported as recovered, and so have forgotten no commit.
+	RecoveredIDs []uint64
 	// BestTerm and BestIndex are the end of the best log.
 	BestTerm, BestIndex uint64
 	// Epoch is the highest exemption epoch that one of them has applied.
@@ -45,7 +47,19 @@ func (r Reports) HasEveryCommit(answer Answer) bool {
 	case r.BestTerm < latest.GetLogTerm() || r.BestTerm == latest.GetLogTerm() && r.BestIndex < latest.GetLogIndex():
 		return false
 	}
-	return !slices.ContainsFunc(r.Range.Replicas, func(listed *pb.ReplicaDescriptor) bool {
+	isPresentVoterExempt := slices.ContainsFunc(r.Range.Replicas, func(listed *pb.ReplicaDescriptor) bool {
 		return getHalves(listed.Role) != 0 && listed.ReplicaId != r.AbsentID && slices.Contains(latest.GetReplicaIds(), listed.ReplicaId)
+	})
+	return !isPresentVoterExempt || r.hasRecoveredCopy(latest.GetReplicaIds())
+}
+
+// hasRecoveredCopy reports whether, in each half, every wide quorum has a recovered voter that is not exempt. That voter has synced
+// each commit, however many other disks are restored or lost.
+func (r Reports) hasRecoveredCopy(exemptIDs []uint64) bool {
+	var g gate
+	g.setDescriptor(r.Range)
+	getCount := func(voterCount int) int { return voterCount - getWideCount(voterCount) + 1 }
+	return g.hasQuorum(getCount, func(replicaID uint64) bool {
+		return slices.Contains(r.RecoveredIDs, replicaID) && !slices.Contains(exemptIDs, replicaID)
 	})
 }
