@@ -14,7 +14,7 @@ func (s *simulation) restartNodeCleanly(index int) {
 
 func TestIdleRangeSurvivesADomainLossAfterARestart(t *testing.T) {
 	requireResumptionScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
-		s.failureDomains = map[string]string{getWitnessAddress(0): "a", getWitnessAddress(1): "a", getWitnessAddress(2): "a"}
+		s.failureDomains = makeSharedDomain(3)
 		s.runTicks(recoveryTestTicks, s.listAll()...)
 		s.restartNodeCleanly(0)
 		s.runTicks(recoveryTestTicks, s.listAll()...)

@@ -75,6 +75,8 @@ func runSchedule(seed uint64, defect recoveryDefect, coverage *modelCoverage) an
 	m.mayEnableNumbering = seed%5 > 0 && defect != defectNoRecovery && defect != defectMutualVouching
 	// The first image is that of an erased node. A third of the schedules begins without a witness set.
 	m.witnessImages, m.isVersion4 = []*simulatedWitness{{Table: witness.Table{ID: 100}}}, seed%3 == 1
+	// In some schedules the first witnesses, or all, share a failure domain.
+	m.failureDomains = makeSharedDomain([]int{0, 0, 0, 0, 0, 0, 0, 0, 3, 4, modelWitnessCount}[seed%11])
 	if seed%3 == 0 {
 		m.isConnectionReset = func(from, to int) bool { return !m.areConnected(from, to) }
 	}

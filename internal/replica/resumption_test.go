@@ -432,3 +432,30 @@ func TestRecoveredReplicaThatIsExemptAllowsNoResumption(t *testing.T) {
 		require.False(t, s.tryWriteAmong(key, 0, 2))
 	})
 }
+
+func TestResumptionWithoutOneWitnessOfTheOnlyFailureDomain(t *testing.T) {
+	for _, domainSize := range []int{listedWitnessCount - 1, listedWitnessCount} {
+		requireResumptionScriptPasses(t, 3, 3, func(s *simulation, key keys.RangeKey) {
+			s.failureDomains = makeSharedDomain(domainSize)
+			require.True(t, s.tryWriteAmong(key, s.listAll()...))
+			s.setWitnessesDown(listedWitnessCount - 1)
+			s.cutPower(s.listAll()...)
+			require.True(t, s.tryWriteAmong(key, 0, 2))
+		})
+	}
+}
+
+// The two witnesses outside the large domain store the exemption. One of them is then restored, and the other is absent.
+func TestResumptionNeedsBothWitnessesOutsideALargeFailureDomain(t *testing.T) {
+	requireResumptionNeedsRule(t, 3, defectNoExemptionMargin, func(s *simulation, key keys.RangeKey) {
+		s.failureDomains = makeSharedDomain(3)
+		require.True(t, s.tryWriteAmong(key, s.listAll()...))
+		images, oldWitness := s.takeImages(0), s.witnesses[getWitnessAddress(3)].cloneWitness()
+		s.setWitnessesDown(0, 1, 2)
+		require.True(t, s.writeAmong(key, 1, 0).isSuccess())
+		s.witnesses[getWitnessAddress(3)] = oldWitness
+		s.setWitnessesDown(4)
+		s.cutPowerAndRestore(images, s.listAll()...)
+		require.False(t, s.tryWriteAmong(key, 0, 2))
+	})
+}

@@ -61,6 +61,15 @@ func (w *simulatedWitness) cloneWitness() *simulatedWitness {
 
 func getWitnessAddress(index int) string { return fmt.Sprint("witness-", index) }
 
+// makeSharedDomain returns witnessTier.failureDomains with the first domainSize witnesses in one domain.
+func makeSharedDomain(domainSize int) map[string]string {
+	domains := map[string]string{}
+	for index := range domainSize {
+		domains[getWitnessAddress(index)] = "rack-1"
+	}
+	return domains
+}
+
 func newWitnessTier(seed uint64) witnessTier {
 	tier := witnessTier{witnessRandom: rand.New(rand.NewPCG(seed, 1)), witnesses: map[string]*simulatedWitness{}}
 	for index := range modelWitnessCount {
@@ -100,6 +109,7 @@ func (t *witnessTier) updateSet() {
 	for _, address := range t.listedWitnesses {
 		next = append(next, &pb.WitnessMember{Address: address, Id: t.witnesses[address].ID, FailureDomain: t.failureDomains[address]})
 	}
+	next = witness.ClearIndispensableDomains(next)
 	if t.isVersion4 || !witness.IsChanging(current) && slices.EqualFunc(next, current.GetMembers(), (*pb.WitnessMember).EqualVT) {
 		return
 	}

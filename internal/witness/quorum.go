@@ -23,6 +23,9 @@ const (
 	RuleShutdownProof
 )
 
+// minOutsideCount is how many members RuleServing needs without one failure domain.
+const minOutsideCount = 2
+
 // GetMinCount returns how many of memberCount members satisfy the rule in any failure domains.
 func (r Rule) GetMinCount(memberCount int) int {
 	switch r {
@@ -86,7 +89,7 @@ func (q Quorum) isMetInGroup(group []*pb.WitnessMember, rule Rule, isPresent Pre
 		return true
 	case rule == RuleMarkProof || rule == RuleShutdownProof:
 		return false
-	case rule == RuleServing && presentCount >= 2 && isOneFailureDomain(absent):
+	case rule == RuleServing && presentCount >= minOutsideCount && isOneFailureDomain(absent):
 		return true
 	default:
 		return len(slices.DeleteFunc(absent, q.destroyed.HasMember)) == 0

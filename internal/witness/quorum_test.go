@@ -152,3 +152,23 @@ func TestListHasTheMembersFirstAndOmitsOtherLeavingNodes(t *testing.T) {
 	set := &pb.WitnessSet{Version: 1, Members: []*pb.WitnessMember{{Address: leaving.Report.Address, Id: 1}}}
 	require.Equal(t, ranked, ListWitnesses(set, nodes, 5).Witnesses)
 }
+
+// A selected set serves with half, or with all members outside the shared domain if those are at least 2.
+func TestSelectedMembersServeOnlyWithoutADispensableDomain(t *testing.T) {
+	for memberCount := 1; memberCount <= 8; memberCount++ {
+		for domainSize := range memberCount + 1 {
+			quorum := newGroupQuorum(SelectMembers(nil, makeStorageNodes(memberCount, func(index int) string { return fmt.Sprint(max(index, domainSize-1)) }), nil))
+			all := memberMask(1)<<memberCount - 1
+			outside := all >> domainSize << domainSize
+			for mask := range all + 1 {
+				presentCount := mask.countCommon(all)
+				description := fmt.Sprintf("%b of %d members, %d in one domain", mask, memberCount, domainSize)
+				isServing := 2*presentCount >= memberCount || memberCount-domainSize >= 2 && mask&outside == outside
+				require.Equal(t, isServing, quorum.IsMet(RuleServing, mask.hasMember), description)
+				if memberCount-domainSize < 2 {
+					require.Equal(t, presentCount >= RuleShutdownProof.GetMinCount(memberCount), quorum.HasEveryExemption(mask.hasMember), description)
+				}
+			}
+		}
+	}
+}

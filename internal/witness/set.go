@@ -53,7 +53,23 @@ func SelectMembers(current []*pb.WitnessMember, nodes []*pb.NodeStatus, destroye
 		domainCounts[domain]++
 	}
 	slices.SortStableFunc(candidates, func(left, right *pb.WitnessMember) int { return cmp.Compare(turns[left], turns[right]) })
-	return candidates[:min(len(candidates), MaxCount)]
+	return ClearIndispensableDomains(candidates[:min(len(candidates), MaxCount)])
+}
+
+// ClearIndispensableDomains clears, in members, each failure domain outside of which there are fewer than minOutsideCount. No cluster
+// serves without such a domain, and yet RuleServing would accept any two of its members, so that every reader of exemptions and every
+// recovery would need all members. The set has the result, so the releases of a rolling upgrade agree on its quorums.
+func ClearIndispensableDomains(members []*pb.WitnessMember) []*pb.WitnessMember {
+	domainSizes := map[string]int{}
+	for _, member := range members {
+		domainSizes[member.FailureDomain]++
+	}
+	for _, member := range members {
+		if len(members)-domainSizes[member.FailureDomain] < minOutsideCount {
+			member.FailureDomain = ""
+		}
+	}
+	return members
 }
 
 // ListWitnesses returns the members of set, which may be nil, and then other storage nodes that are not leaving, up to limit in all.
