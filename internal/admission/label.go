@@ -101,6 +101,15 @@ func WithRequest(ctx context.Context, owner Owner, class Class) context.Context 
 	return &request{Context: ctx, owner: owner, class: class}
 }
 
+// WithLabel returns the context in which a node serves a request that a gateway has admitted with label. bucket selects
+// the flow within the tenant's share.
+func WithLabel(ctx context.Context, label Label, bucket string) context.Context {
+	if label.Class == ClassSystem {
+		return ctx
+	}
+	return WithRequest(ctx, Owner{label.Tenant, hashName(bucket)}, label.Class)
+}
+
 // FinishRequest tells the queue in which the request of ctx has waited long whether its client is still there.
 func FinishRequest(ctx context.Context) {
 	if r := findRequest(ctx); r != nil {

@@ -41,6 +41,11 @@ func (s *Semaphore) AcquireWithLabel(ctx context.Context, label Label, amount in
 	return s.acquireAmount(ctx, label.getFlowKey(), amount, true)
 }
 
+// AcquireForOwner is AcquireWithLabel for interactive work, in which the buckets of a tenant divide its share.
+func (s *Semaphore) AcquireForOwner(ctx context.Context, owner Owner, amount int64) error {
+	return s.acquireAmount(ctx, flowKey{owner, ClassInteractive}, amount, true)
+}
+
 func (s *Semaphore) acquireAmount(ctx context.Context, key flowKey, amount int64, isStarted bool) error {
 	s.queue.mutex.Lock()
 	if s.queue.isEmpty() && amount <= s.available {

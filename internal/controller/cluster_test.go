@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keyring"
@@ -68,6 +69,9 @@ type testCluster struct {
 	fakeListeners
 	// interceptSystem may change each command of the system range. It runs with the mutex.
 	interceptSystem atomic.Pointer[func(*pb.SystemCommand)]
+	// commandDuration, a time.Duration, is how long each command occupies the system range. The mutex guards lastApplyTime.
+	commandDuration atomic.Int64
+	lastApplyTime   time.Time
 }
 
 type testRange struct {
@@ -322,6 +326,13 @@ func (n *testNode) HoldsLeadership(key keys.RangeKey) bool {
 }
 
 func (n *testNode) Propose(key keys.RangeKey, command []byte, done func([]byte, error)) {
+	if duration := time.Duration(n.cluster.commandDuration.Load()); duration > 0 {
+		n.cluster.mutex.Lock()
+		delay := max(time.Until(n.cluster.lastApplyTime), 0) + duration
+		n.cluster.lastApplyTime = time.Now().Add(delay)
+		n.cluster.mutex.Unlock()
+		time.Sleep(delay)
+	}
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	if n.cluster.leaderIndex != n.index {
@@ -337,7 +348,7 @@ func (n *testNode) Propose(key keys.RangeKey, command []byte, done func([]byte, 
 	done(n.cluster.applyCommand(key, command))
 }
 
-func (n *testNode) Read(key keys.RangeKey, done func(statemachine.View, error)) {
+func (n *testNode) ReadWithLabel(_ admission.Label, key keys.RangeKey, done func(statemachine.View, error)) {
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	if n.cluster.leaderIndex != n.index {

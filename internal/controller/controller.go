@@ -210,6 +210,11 @@ func (t *controllerTerm) handleRequest(ctx context.Context, request *pb.ControlR
 	case *pb.ControlRequest_Initialize:
 		return t.initializeCluster(ctx, operation.Initialize)
 	default:
+		ctx, release, err := t.admitTenantRequest(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 		confirmed, err := t.term.ConfirmState(ctx)
 		if err != nil {
 			return nil, err
@@ -259,7 +264,7 @@ func (t *controllerTerm) handleConfirmedRequest(ctx context.Context, request *pb
 	case *pb.ControlRequest_ImportKeys:
 		response.KeyImport, err = t.accounts.ImportKeys(ctx, operation.ImportKeys)
 	case *pb.ControlRequest_GetCapacity:
-		response.Capacity, err = t.accounts.GetCapacity(operation.GetCapacity)
+		response.Capacity, err = t.accounts.GetCapacity(ctx, operation.GetCapacity)
 	case *pb.ControlRequest_RecordKeyUses:
 		err = t.keys.RecordKeyUses(operation.RecordKeyUses)
 	case *pb.ControlRequest_ListAccessKeys:

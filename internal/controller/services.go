@@ -109,11 +109,11 @@ func (t *controllerTerm) loadState() error {
 
 	var published []*pb.Bucket
 	var pendingChanges []*pb.PendingBucketChange
-	var queuedChanges []*pb.BeginBucketChange
+	var queuedNames []string
 	err = t.term.ReadView(func(view statemachine.View) error {
 		nodesErr := t.nodes.LoadRecords(view)
 		var changesErr, queueErr error
-		queuedChanges, queueErr = systemstate.ReadQueuedChanges(view)
+		queuedNames, queueErr = systemstate.ListQueuedBucketNames(view)
 		pendingChanges, changesErr = systemstate.ReadPendingChanges(view)
 		var bucketsErr error
 		published, bucketsErr = systemstate.ReadBuckets(view)
@@ -126,8 +126,8 @@ func (t *controllerTerm) loadState() error {
 	if !state.Recovery.GetAreBucketsUnreconciled() {
 		t.buckets.ResumeBucketChanges(pendingChanges)
 	}
-	for _, queued := range queuedChanges {
-		t.buckets.ResumeStoredChanges(queued.Change.Name)
+	for _, name := range queuedNames {
+		t.buckets.ResumeStoredChanges(name)
 	}
 	for _, bucket := range published {
 		t.buckets.StartInheritance(bucket)

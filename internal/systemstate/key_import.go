@@ -105,10 +105,11 @@ func (i *accessImport) importAccount(records *pb.AccountRecords) {
 	for _, key := range records.Keys {
 		keysByUserID[key.UserId] = append(keysByUserID[key.UserId], key)
 	}
+	isImported := map[string]bool{}
 	importKeys := func(user *pb.User) (ids []string) {
 		for _, key := range keysByUserID[user.GetId()] {
 			if key.AccountId, key.UserName, key.Grants = account.Id, user.GetName(), nil; i.importKey(key) {
-				ids, formerKeyIDs = append(ids, key.Id), slices.DeleteFunc(formerKeyIDs, func(id string) bool { return id == key.Id })
+				ids, isImported[key.Id] = append(ids, key.Id), true
 			}
 		}
 		return ids
@@ -122,7 +123,7 @@ func (i *accessImport) importAccount(records *pb.AccountRecords) {
 		managed.Revision, account.PolicySize = account.Revision+1, account.PolicySize+sumDocumentSizes(managed.Versions)
 		i.putRecord(makeAccountKey(kindManagedPolicy, account.Id, managed.Name), managed)
 	}
-	for _, id := range formerKeyIDs {
+	for _, id := range slices.DeleteFunc(formerKeyIDs, func(id string) bool { return isImported[id] }) {
 		i.deleteAccessKey(id)
 	}
 	i.putAccount(account)

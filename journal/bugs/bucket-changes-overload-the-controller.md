@@ -1,27 +1,45 @@
 # One tenant's bucket changes overloaded the controller
 
-**Found by** an independent tester.
+**Found by** an independent tester. The [decision](../decisions/tenants-in-the-controller.md) has the design and the rejected options.
 
-## A flood of bucket changes delays those of all tenants
+## A flood of bucket changes delayed those of all tenants
 
-**Symptom.** Hundreds of large configuration changes per second for one bucket delay other bucket changes and key revocations by up to 30 s, or make them fail.
+**Symptom.** Hundreds of large configuration changes per second for one bucket delayed other bucket changes and key revocations by up to 30 s, or made them fail.
 
-**Cause.** Each waiting change is proposed to the system range, even if the bucket's queue is full. The range decodes that whole queue for each, in one order for all tenants.
+**Cause.** The tenant's label ended at the controller. Each waiting change was proposed to the system range, even if the bucket's queue was full.
+The range decoded that whole queue for each, in one order for all tenants.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueRefusedBucketChangesLoadTheSystemRange`.
+**Fix.** The controller bounds each tenant's requests, and lets the commands of tenants take turns in 16 slots. It refuses a change beyond a full
+queue after a read. Apply reads only the request IDs of stored changes, and a new controller only their bucket names.
 
-## Continuous bucket changes postpone the bucket's quota
+The same flood of IAM changes would have outrun the 128 records of access changes, after which every gateway evicts the keys of all tenants.
+The controller now remembers 8,192.
 
-**Symptom.** A key that keeps over a second of configuration changes waiting can write beyond the bucket's quota for as long as it does so.
+**Cost.** Two more reads of the system range for a change that waits, and one for any other. A bucket's queue is also full at 4 MiB.
 
-**Cause.** Stored changes run before the change that marks the quota as exceeded, and newer ones keep being stored.
+**Tests.** `TestTenantCommandsTakeTurnsInTheSystemRange`, `TestChangesBeyondAFullQueueAreNotProposed`, `TestStoredChangesAreBoundedInBytes`,
+`TestBurstOfAccessChangesEvictsNoOtherKeys`.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueBucketChangesPostponeTheQuota`.
+## Continuous bucket changes postponed the bucket's quota
 
-## Large lifecycle rules can replace the controller
+**Symptom.** A key that kept over a second of configuration changes waiting could write beyond the bucket's quota for as long as it did so.
 
-**Symptom.** With 4 MB of rules and 64 ranges, any change of the bucket takes about 10 s. A metadata node can exceed its memory budget, and the controller can change.
+**Cause.** Stored changes ran before the change that marks the quota as exceeded, and newer ones kept being stored.
 
-**Cause.** Every change sends all rules to 64 ranges at once, even if they are unchanged.
+**Fix.** A change of the quota state or of an account's limits runs next, also between two stored changes. It may pass them: a quota state
+names the quota that it was measured against, and every change copies the account's limits when it begins.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueEveryBucketChangeSendsTheLifecycleToAllRangesAtOnce`.
+**Test.** `TestBucketChangesDoNotPostponeTheQuota`.
+
+## Large lifecycle rules could replace the controller
+
+**Symptom.** With 4 MB of rules and 64 ranges, any change of the bucket took about 10 s. A metadata node exceeded its memory budget, and the controller changed.
+
+**Cause.** Every change sent all rules to 64 ranges at once.
+
+**Fix.** All buckets together have 8 MiB of large configurations in flight, in the fair order of tenants. A range keeps its part for at most a second.
+
+**Not changed.** Each range still gets the unchanged rules, so such a change takes seconds. A digest would save the transfer, but a range stores
+its configuration as one record, and would rewrite it all the same.
+
+**Test.** `TestLargeLifecycleIsSentToFewRangesAtOnce`.

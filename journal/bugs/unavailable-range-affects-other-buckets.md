@@ -10,10 +10,13 @@
 
 **Open.** No fix has been tried. Shown by `TestKnownIssueUnavailableRangeBlocksOtherLargeCompletions`.
 
-## Unavailable buckets suspend an account's quota
+## Unavailable buckets suspended an account's quota
 
-**Symptom.** While 16 or more buckets of an account have no quorum, its available buckets can accept writes beyond the account's quota.
+**Symptom.** While 16 or more buckets of an account had no quorum, its available buckets could accept writes beyond the account's quota.
 
-**Cause.** The controller sends an account's limits to 16 buckets at a time, and an unavailable bucket keeps its slot for 30 s.
+**Cause.** The controller sent an account's limits to 16 buckets at a time, and an unavailable bucket kept its slot for 30 s. One such
+bucket also kept the monitor from starting the account's next change of state.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueUnavailableBucketsDelayTheLimitsOfAvailableOnes`.
+**Fix.** A bucket keeps one of 64 slots for at most 0.1 s. The monitor skips only the buckets whose refresh is still running.
+
+**Test.** `TestUnavailableBucketsDoNotDelayTheLimitsOfAvailableOnes`.

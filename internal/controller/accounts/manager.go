@@ -9,13 +9,16 @@
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
 	"github.com/rangestore/rangestore/internal/controller/credentials"
@@ -26,11 +29,16 @@ import (
 	"github.com/rangestore/rangestore/internal/systemstate"
 )
 
-// maxParallelRefreshCount is the number of buckets of one account that get its limits at once.
-const maxParallelRefreshCount = 16
+const (
+	// maxParallelRefreshCount is the number of buckets of one account that get its limits at once. A bucket counts for at most
+	// refreshSlotTimeout, so that the unavailable ones do not hold up the others.
+	maxParallelRefreshCount = 64
+	refreshSlotTimeout      = 100 * time.Millisecond
+)
 
 // Term is the part of *term.Term that this package uses.
 type Term interface {
+	AdmitCommand(ctx context.Context, owner admission.Owner, size int) (release func(), _ error)
 	GetClusterVersion() clusterversion.Version
 	GetContext() context.Context
 	GetID() uint64
@@ -77,8 +85,12 @@ func (m *Manager) ChangeAccount(ctx context.Context, change *pb.AccountChange, r
 	if change.GetUpdateSettings() != nil {
 		proposeCommand = m.options.Buckets.ProposeAccountCommand
 	}
-	result, err := proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}})
+	release, err := m.options.Term.AdmitCommand(ctx, admission.GetOwner(ctx), change.SizeVT())
 	if err != nil {
+		return nil, err
+	}
+	result, err := proposeCommand(&pb.SystemCommand{RequestId: requestID, Operation: &pb.SystemCommand_ChangeAccount{ChangeAccount: change}})
+	if release(); err != nil {
 		return nil, err
 	}
 	if change.GetChangeKey() == nil && change.GetChangeIdentities() == nil {
@@ -103,6 +115,14 @@ func isAddition(change *pb.AccountChange) bool {
 
 // refreshBuckets returns once each bucket of the account, also a pending one, has its current limits.
 func (m *Manager) refreshBuckets(ctx context.Context, accountID string) error {
+	var refreshes errgroup.Group
+	err := m.startRefreshes(ctx, accountID, &refreshes, &sync.Map{})
+	return cmp.Or(refreshes.Wait(), err)
+}
+
+// startRefreshes adds to refreshes a task for each bucket that may lack the account's limits. A bucket is in refreshingNames while
+// its task runs, and gets no second one.
+func (m *Manager) startRefreshes(ctx context.Context, accountID string, refreshes *errgroup.Group, refreshingNames *sync.Map) error {
 	var names []string
 	if err := m.options.Term.ReadView(func(view statemachine.View) (err error) {
 		names, err = systemstate.ListOutdatedBuckets(view, accountID, m.options.Term.GetClusterVersion())
@@ -110,17 +130,26 @@ func (m *Manager) refreshBuckets(ctx context.Context, accountID string) error {
 	}); err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(maxParallelRefreshCount)
+	slots := make(chan struct{}, maxParallelRefreshCount)
 	for _, name := range names {
-		group.Go(func() error {
+		if _, isRefreshing := refreshingNames.LoadOrStore(name, true); isRefreshing {
+			continue
+		}
+		slots <- struct{}{}
+		refreshes.Go(func() error {
+			defer refreshingNames.Delete(name)
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
+			defer time.AfterFunc(refreshSlotTimeout, releaseSlot).Stop()
+			// The limits have a share beside that of the account's own changes. No tenant's name has a space.
+			ctx := admission.WithRequest(ctx, admission.MakeOwner("limits "+accountID, name), admission.ClassInteractive)
 			if _, err := m.options.Buckets.ChangeBucket(ctx, buckets.MakeLimitsRefresh(name), nil); !errors.Is(err, object.NoSuchBucket) {
 				return err
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	return nil
 }
 
 func logFailure(options Options, message string, err error) {

@@ -1,7 +1,10 @@
 package accounts
 
 import (
+	"errors"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/buckets"
@@ -11,12 +14,13 @@ import (
 
 // RunMonitor compares the usage of accounts with their quotas, and brings changed limits to their buckets.
 func (m *Manager) RunMonitor() {
-	// changingIDs has the accounts with a running change, which an unavailable range can hold up.
-	var changingIDs sync.Map
+	// changingIDs has the accounts whose refreshes are being started, and refreshingNames the buckets with a running one, which an
+	// unavailable range can hold up.
+	var changingIDs, refreshingNames sync.Map
 	for m.options.Term.SleepFor(buckets.QuotaInterval) {
 		entries, err := m.index.listEntries(func(e *entry) bool { return e.isOutdated || e.account.Settings.GetQuotaBytes() > 0 })
 		logFailure(m.options, "account quota check failed and will be retried", err)
-		measured := m.options.Buckets.MeasureBuckets(listBucketIDs(entries))
+		measured := m.options.Buckets.MeasureBuckets(m.options.Term.GetContext(), listBucketIDs(entries))
 		for _, current := range entries {
 			state := systemstate.GetAccountQuota(current.account)
 			if state.MaxBytes > 0 {
@@ -27,15 +31,17 @@ func (m *Manager) RunMonitor() {
 			}
 			if _, isChanging := changingIDs.LoadOrStore(current.account.Id, true); !isChanging {
 				m.options.Term.StartTask(func() {
-					defer changingIDs.Delete(current.account.Id)
-					logFailure(m.options, "account limits will be written again", m.applyQuotaState(current.account, state))
+					var refreshes errgroup.Group
+					err := m.applyQuotaState(current.account, state, &refreshes, &refreshingNames)
+					changingIDs.Delete(current.account.Id)
+					logFailure(m.options, "account limits will be written again", errors.Join(err, refreshes.Wait()))
 				})
 			}
 		}
 	}
 }
 
-func (m *Manager) applyQuotaState(account *pb.Account, state *pb.Quota) error {
+func (m *Manager) applyQuotaState(account *pb.Account, state *pb.Quota, refreshes *errgroup.Group, refreshingNames *sync.Map) error {
 	defer m.index.InvalidateAccount(account.Id)
 	if !state.EqualVT(systemstate.GetAccountQuota(account)) {
 		change := &pb.AccountChange{AccountId: account.Id, Change: &pb.AccountChange_SetQuotaState{SetQuotaState: state}}
@@ -43,5 +49,5 @@ func (m *Manager) applyQuotaState(account *pb.Account, state *pb.Quota) error {
 			return err
 		}
 	}
-	return m.refreshBuckets(m.options.Term.GetContext(), account.Id)
+	return m.startRefreshes(m.options.Term.GetContext(), account.Id, refreshes, refreshingNames)
 }

@@ -103,7 +103,7 @@ func (r *UsageRecorder) Run() {
 // sampleAccounts skips an account with an unavailable range. Its next sample covers that time.
 func (r *UsageRecorder) sampleAccounts() error {
 	entries, err := r.index.listEntries(func(*entry) bool { return true })
-	measured, now := r.options.Buckets.MeasureBuckets(listBucketIDs(entries)), r.getWall()
+	measured, now := r.options.Buckets.MeasureBuckets(r.options.Term.GetContext(), listBucketIDs(entries)), r.getWall()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, current := range entries {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -25,7 +26,11 @@ const (
 	maxParallelRanges = 64
 	rangeSlotTimeout  = time.Second
 	fenceSlotTimeout  = 20 * time.Millisecond
-	bucketRetryDelay  = 200 * time.Millisecond
+	// A configuration of minLargeConfigSize bytes or more also counts, for at most rangeSlotTimeout, toward maxLargeConfigsSize,
+	// which all buckets share.
+	minLargeConfigSize  = 16 << 10
+	maxLargeConfigsSize = 8 << 20
+	bucketRetryDelay    = 200 * time.Millisecond
 	// ArchiveTimeout bounds the wait for the archive of the system range.
 	ArchiveTimeout = 5 * time.Second
 )
@@ -42,10 +47,16 @@ func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChan
 			return nil, err
 		}
 	}
+	owner := admission.GetOwner(ctx)
+	size, release, err := c.reserveChangeMemory(owner, change)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var deliveryErr error
 	// A change is audited as soon as it has begun, because it then takes effect even if ctx or the term ends.
 	for hasBegun := false; ctx.Err() == nil; {
-		result, rejection := c.beginBucketChange(change, requester)
+		result, rejection := c.beginBucketChange(ctx, change, requester, size)
 		if hasBegun && errors.Is(rejection, object.BucketNotEmpty) {
 			rejection = cmp.Or(deliveryErr, rejection)
 		}
@@ -61,9 +72,26 @@ func (c *Coordinator) runBucketChange(ctx context.Context, change *pb.BucketChan
 		if hasBegun = bytes.Equal(result.PendingChange.RequestId, change.RequestId); hasBegun {
 			c.auditBucketChange(change, result.PendingChange.Target)
 		}
-		deliveryErr = c.finishPendingChange(result.PendingChange)
+		deliveryErr = c.finishPendingChange(owner, result.PendingChange)
 	}
 	return nil, ctx.Err()
+}
+
+// reserveChangeMemory returns the size of change and of the lifecycle rules, which each of its steps copies.
+func (c *Coordinator) reserveChangeMemory(owner admission.Owner, change *pb.BucketChange) (size int, release func(), err error) {
+	if systemstate.IsFence(change) {
+		return 0, func() {}, nil
+	}
+	var lifecycleSize int
+	if err := c.term.ReadViewForOwner(owner, func(view statemachine.View) (err error) {
+		lifecycleSize, err = systemstate.ReadLifecycleSize(view, change.GetName())
+		return err
+	}); err != nil {
+		return 0, nil, err
+	}
+	size = lifecycleSize + change.SizeVT()
+	release, err = c.term.ReserveMemory(owner, size)
+	return size, release, err
 }
 
 // auditBucketChange logs an operator's change, whose result is bucket. Gateways audit the changes that come from S3 requests.
@@ -115,12 +143,17 @@ func IsTenantChange(change *pb.BucketChange) bool {
 }
 
 // beginBucketChange runs in the queue of the bucket.
-func (c *Coordinator) beginBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) (*pb.SystemResult, error) {
+func (c *Coordinator) beginBucketChange(ctx context.Context, change *pb.BucketChange, requester *pb.BucketRequester, size int) (*pb.SystemResult, error) {
 	if change.GetCreate() != nil || change.GetSetObjectLock() != nil {
 		if err := c.waitForArchiveIfRequired(change); err != nil {
 			return nil, err
 		}
 	}
+	release, err := c.term.AdmitCommand(ctx, admission.GetOwner(ctx), size)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	begin := &pb.BeginBucketChange{
 		Change: change, NewBucketId: object.NewRandomID(), Requester: cmp.Or(requester, &pb.BucketRequester{}),
 	}
@@ -157,12 +190,12 @@ func (c *Coordinator) waitForArchiveIfRequired(change *pb.BucketChange) error {
 }
 
 // finishPendingChange returns when the change is published or the term has ended. deliveryErr, unless nil, has kept a bucket from being deleted.
-func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) (deliveryErr error) {
+func (c *Coordinator) finishPendingChange(owner admission.Owner, pending *pb.PendingBucketChange) (deliveryErr error) {
 	defer c.haveQuotasChanged.Store(true)
 	defer c.onAccountChange(pending.GetTarget().GetAccountId())
 	for pending != nil && c.term.GetContext().Err() == nil {
 		target := pending.Target
-		err := c.configureRanges(target)
+		err := c.configureRanges(owner, target)
 		if err == nil && target.Config.Generation == 1 {
 			err = c.skipLostSequences(target)
 		}
@@ -176,7 +209,7 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) (deli
 		if err != nil && !errors.Is(err, object.BucketNotEmpty) {
 			return nil
 		}
-		result, _ := c.term.ProposeCommand(&pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
+		result, _ := c.proposeForOwner(owner, pending.SizeVT(), &pb.SystemCommand{Operation: &pb.SystemCommand_AdvanceBucketChange{
 			AdvanceBucketChange: &pb.AdvanceBucketChange{
 				Name: target.Name, BucketId: target.Id, Generation: target.Config.Generation, IsNotEmpty: err != nil,
 			},
@@ -194,7 +227,7 @@ func (c *Coordinator) finishPendingChange(pending *pb.PendingBucketChange) (deli
 
 // configureRanges writes the configuration to every range of the bucket. It fails only with
 // BucketNotEmpty, or because the term has ended.
-func (c *Coordinator) configureRanges(bucket *pb.Bucket) error {
+func (c *Coordinator) configureRanges(owner admission.Owner, bucket *pb.Bucket) error {
 	group, ctx := errgroup.WithContext(c.term.GetContext())
 	slots, slotTimeout := make(chan struct{}, maxParallelRanges), rangeSlotTimeout
 	if object.IsFenced(bucket.Config.Link) {
@@ -206,7 +239,7 @@ func (c *Coordinator) configureRanges(bucket *pb.Bucket) error {
 			releaseSlot := sync.OnceFunc(func() { <-slots })
 			defer releaseSlot()
 			defer time.AfterFunc(slotTimeout, releaseSlot).Stop()
-			return c.configureSpan(ctx, bucket, span)
+			return c.configureSpan(ctx, owner, bucket, span)
 		})
 	}
 	return group.Wait()
@@ -214,16 +247,12 @@ func (c *Coordinator) configureRanges(bucket *pb.Bucket) error {
 
 // configureSpan continues at the end key that each range had when it applied the command, so no
 // range is skipped during splits.
-func (c *Coordinator) configureSpan(ctx context.Context, bucket *pb.Bucket, span keys.Span) error {
+func (c *Coordinator) configureSpan(ctx context.Context, owner admission.Owner, bucket *pb.Bucket, span keys.Span) error {
 	for key := span.Start; bytes.Compare(key, span.End) < 0; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		command := &pb.Command{
-			Time:      c.timeline.GetCommandTime(),
-			Operation: &pb.Command_ConfigureBucket{ConfigureBucket: bucket.Config},
-		}
-		outcome, err := c.proposeObject(ctx, key, command)
+		outcome, err := c.proposeConfig(ctx, owner, key, bucket.Config)
 		switch {
 		case err == nil && bytes.Compare(outcome.RangeEndKey, key) > 0:
 			key = outcome.RangeEndKey
@@ -237,6 +266,18 @@ func (c *Coordinator) configureSpan(ctx context.Context, bucket *pb.Bucket, span
 		}
 	}
 	return nil
+}
+
+func (c *Coordinator) proposeConfig(ctx context.Context, owner admission.Owner, key keys.RangeKey, config *pb.BucketConfig) (*pb.Outcome, error) {
+	if size := int64(min(config.SizeVT(), maxLargeConfigsSize)); size >= minLargeConfigSize && !object.IsFenced(config.Link) {
+		if err := c.largeConfigs.AcquireForOwner(ctx, owner, size); err != nil {
+			return nil, err
+		}
+		release := sync.OnceFunc(func() { c.largeConfigs.Release(size) })
+		defer release()
+		defer time.AfterFunc(rangeSlotTimeout, release).Stop()
+	}
+	return c.proposeObject(ctx, key, &pb.Command{Time: c.timeline.GetCommandTime(), Operation: &pb.Command_ConfigureBucket{ConfigureBucket: config}})
 }
 
 // waitForBucketRetry logs that a request for key failed with err and sleeps, unless ctx has ended.

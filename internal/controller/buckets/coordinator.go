@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/controller/directory"
 	"github.com/rangestore/rangestore/internal/controller/term"
@@ -19,6 +20,7 @@ import (
 
 // Term is the part of *term.Term that this package uses.
 type Term interface {
+	AdmitCommand(ctx context.Context, owner admission.Owner, size int) (release func(), _ error)
 	GetAge() time.Duration
 	GetClusterVersion() clusterversion.Version
 	GetContext() context.Context
@@ -26,6 +28,8 @@ type Term interface {
 	LogAudit(message string, attributes ...any)
 	ProposeCommand(command *pb.SystemCommand) (*pb.SystemResult, error)
 	ReadView(read func(statemachine.View) error) error
+	ReadViewForOwner(owner admission.Owner, read func(statemachine.View) error) error
+	ReserveMemory(owner admission.Owner, encodedSize int) (release func(), _ error)
 	SleepFor(duration time.Duration) bool
 	StartTask(task func())
 	WaitForEvent(ctx context.Context, event <-chan struct{}) error
@@ -62,7 +66,9 @@ type Coordinator struct {
 	onAccountChange   func(accountID string)
 
 	queues bucketQueues
-	rounds feedclient.RoundReader
+	// largeConfigs bounds the bytes of the large configurations that are being sent to ranges.
+	largeConfigs *admission.Semaphore
+	rounds       feedclient.RoundReader
 	// inheritingIDs has the ID of each bucket for which StartInheritance runs a task.
 	inheritingIDs sync.Map
 	// haveQuotasChanged makes the quota monitor read the buckets again.
@@ -85,6 +91,17 @@ func New(options Options) *Coordinator {
 		archiveRange:      options.ArchiveRange,
 		auditRollback:     options.AuditRollback,
 		onAccountChange:   options.OnAccountChange,
+		largeConfigs:      admission.NewSemaphore(admission.CauseMetadata, maxLargeConfigsSize, nil),
 		rounds:            feedclient.RoundReader{Client: feedclient.Client{Query: options.QueryObject}},
 	}
+}
+
+// proposeForOwner commits command in the turn of owner. size is that of the records which it reads or writes.
+func (c *Coordinator) proposeForOwner(owner admission.Owner, size int, command *pb.SystemCommand) (*pb.SystemResult, error) {
+	release, err := c.term.AdmitCommand(c.term.GetContext(), owner, size)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return c.term.ProposeCommand(command)
 }

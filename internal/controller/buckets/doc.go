@@ -5,6 +5,9 @@
 // returns. DeleteBucket first freezes the empty ranges, which answer writes with 503 meanwhile, and unfreezes them if another
 // range holds a version, a delete marker or an upload.
 //
+// The work of a change is that of its admission.Owner: its commands take turns with those of other tenants, and its memory
+// counts in its tenant's share. Changes of the quota state and of an account's limits precede all waiting changes of their bucket.
+//
 // CreateBucket for the name of a deleted bucket first copies the unexpired outcomes of that bucket's request tokens, in pages
 // of at most 2,048 outcomes or about 1 MiB. It therefore needs the old bucket's ranges, and its time is proportional to that
 // bucket's writes and deletions of the last 2 hours (48 hours for those with x-amz-client-token): 3 to 5 s for 500,000 outcomes

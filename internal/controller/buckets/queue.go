@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -25,12 +26,22 @@ const (
 	bucketOverflowTimeout = 5 * time.Second
 )
 
-// bucketQueues runs the changes to one bucket in arrival order. Safety does not depend on it: the
+// makeResumedOwner is for the changes that an earlier term has begun or stored. No tenant's name has a space.
+func makeResumedOwner(name string) admission.Owner {
+	return admission.MakeOwner("resumed changes", name)
+}
+
+type queuedChange struct {
+	run      func()
+	isUrgent bool
+}
+
+// bucketQueues runs the changes to one bucket in arrival order, the urgent ones first. Safety does not depend on it: the
 // system range allows one pending change per bucket.
 type bucketQueues struct {
 	mutex sync.Mutex
 	// A bucket has an entry exactly while a task runs its changes.
-	byName      map[string][]*func()
+	byName      map[string][]*queuedChange
 	changeCount int
 	// resumedNames has the buckets for which ResumeStoredChanges has an entry in the queue.
 	resumedNames sync.Map
@@ -38,14 +49,22 @@ type bucketQueues struct {
 
 // enqueueBucketChange returns a function that removes change from the queue, if it is still there.
 func (c *Coordinator) enqueueBucketChange(name string, change func()) (remove func()) {
+	return c.addQueueEntry(name, &queuedChange{run: change})
+}
+
+func (c *Coordinator) addQueueEntry(name string, change *queuedChange) (remove func()) {
 	queues := &c.queues
 	queues.mutex.Lock()
 	defer queues.mutex.Unlock()
 	if queues.byName == nil {
-		queues.byName = make(map[string][]*func())
+		queues.byName = make(map[string][]*queuedChange)
 	}
 	queue, isRunning := queues.byName[name]
-	queues.byName[name] = append(queue, &change)
+	index := len(queue)
+	for change.isUrgent && index > 0 && !queue[index-1].isUrgent {
+		index--
+	}
+	queues.byName[name] = slices.Insert(queue, index, change)
 	queues.changeCount++
 	if !isRunning {
 		c.term.StartTask(func() {
@@ -54,7 +73,7 @@ func (c *Coordinator) enqueueBucketChange(name string, change func()) (remove fu
 			}
 		})
 	}
-	return func() { queues.removeChange(name, &change) }
+	return func() { queues.removeChange(name, change) }
 }
 
 func (q *bucketQueues) takeChange(name string) func() {
@@ -65,12 +84,29 @@ func (q *bucketQueues) takeChange(name string) func() {
 		delete(q.byName, name)
 		return nil
 	}
-	q.byName[name] = queue[1:]
-	q.changeCount--
-	return *queue[0]
+	return q.popChange(name)
 }
 
-func (q *bucketQueues) removeChange(name string, change *func()) {
+// takeUrgentChange is for the task that runs the changes of the bucket. It returns nil if no urgent change waits.
+func (q *bucketQueues) takeUrgentChange(name string) func() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if queue := q.byName[name]; len(queue) == 0 || !queue[0].isUrgent {
+		return nil
+	}
+	return q.popChange(name)
+}
+
+// popChange requires the mutex.
+func (q *bucketQueues) popChange(name string) func() {
+	queue := q.byName[name]
+	first := queue[0]
+	queue[0], q.byName[name] = nil, queue[1:]
+	q.changeCount--
+	return first.run
+}
+
+func (q *bucketQueues) removeChange(name string, change *queuedChange) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if index := slices.Index(q.byName[name], change); index >= 0 {
@@ -89,7 +125,7 @@ func (q *bucketQueues) getDepth() int {
 // ResumeBucketChanges finishes the changes that an earlier term has begun.
 func (c *Coordinator) ResumeBucketChanges(pendingChanges []*pb.PendingBucketChange) {
 	for _, pending := range pendingChanges {
-		c.enqueueBucketChange(pending.Target.Name, func() { _ = c.finishPendingChange(pending) })
+		c.enqueueBucketChange(pending.Target.Name, func() { _ = c.finishPendingChange(makeResumedOwner(pending.Target.Name), pending) })
 	}
 }
 
@@ -115,11 +151,15 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 	// isClaimed is set by the queue before it runs the change, or by the request to keep it from doing so.
 	var isClaimed atomic.Bool
 	done := make(chan struct{})
-	// The monitors repeat their own changes.
-	mayStore := change.GetSetQuotaState() == nil && !change.GetRefreshAccountLimits()
-	defer c.enqueueBucketChange(change.GetName(), func() {
+	// The monitors repeat their own changes. Those may pass any other, and no tenant's changes may postpone them.
+	owner, mayStore := admission.GetOwner(ctx), change.GetSetQuotaState() == nil && !change.GetRefreshAccountLimits()
+	defer c.addQueueEntry(change.GetName(), &queuedChange{isUrgent: !mayStore, run: func() {
 		defer close(done)
-		isLockWaiting, err := c.runStoredChanges(change.GetName())
+		var isLockWaiting bool
+		var err error
+		if mayStore {
+			isLockWaiting, err = c.runStoredChanges(cmp.Or(owner, makeResumedOwner(change.GetName())), change.GetName())
+		}
 		if err == nil && isLockWaiting && !commutesWithObjectLock(change) {
 			err = errLockWaiting
 		}
@@ -129,11 +169,11 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 			bucket, rejection = c.runBucketChange(ctx, change, requester)
 		}
 		if mayStore && errors.Is(rejection, object.ServiceUnavailable) && (err != nil || change.GetSetObjectLock() != nil) {
-			rejection = cmp.Or(c.storeBucketChange(change, requester), rejection)
+			rejection = cmp.Or(c.storeBucketChange(owner, change, requester), rejection)
 		}
-	})()
+	}})()
 	if mayStore && !c.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
-		switch err := c.storeBucketChange(change, requester); {
+		switch err := c.storeBucketChange(owner, change, requester); {
 		case err == nil:
 		case errors.Is(err, object.OperationAborted) && c.isDoneWithin(done, bucketOverflowTimeout):
 		case !isClaimed.Swap(true):
@@ -153,29 +193,42 @@ func (c *Coordinator) isDoneWithin(done <-chan struct{}, timeout time.Duration) 
 }
 
 // storeBucketChange returns the rejection of a change that has one already, or that the system range does not store.
-func (c *Coordinator) storeBucketChange(change *pb.BucketChange, requester *pb.BucketRequester) error {
+func (c *Coordinator) storeBucketChange(owner admission.Owner, change *pb.BucketChange, requester *pb.BucketRequester) error {
+	var rejection error
+	if err := c.term.ReadViewForOwner(owner, func(view statemachine.View) (err error) {
+		rejection, err = systemstate.CheckQueueCapacity(view, change)
+		return err
+	}); err != nil {
+		return err
+	} else if rejection != nil {
+		return rejection
+	}
 	queued := &pb.BeginBucketChange{Change: change, Requester: cmp.Or(requester, &pb.BucketRequester{})}
-	_, err := c.term.ProposeCommand(&pb.SystemCommand{
+	_, err := c.proposeForOwner(owner, change.SizeVT(), &pb.SystemCommand{
 		Operation: &pb.SystemCommand_QueueBucketChange{QueueBucketChange: queued},
 	})
 	if err == nil {
-		c.ResumeStoredChanges(change.Name)
+		c.resumeForOwner(cmp.Or(owner, makeResumedOwner(change.Name)), change.Name)
 	}
 	return err
 }
 
 // ResumeStoredChanges runs the stored changes of a bucket even if no request is left to wait for them.
 func (c *Coordinator) ResumeStoredChanges(name string) {
+	c.resumeForOwner(makeResumedOwner(name), name)
+}
+
+func (c *Coordinator) resumeForOwner(owner admission.Owner, name string) {
 	if _, isResumed := c.queues.resumedNames.LoadOrStore(name, true); isResumed {
 		return
 	}
 	c.enqueueBucketChange(name, func() {
 		c.queues.resumedNames.Delete(name)
-		if isLockWaiting, err := c.runStoredChanges(name); isLockWaiting || err != nil {
+		if isLockWaiting, err := c.runStoredChanges(owner, name); isLockWaiting || err != nil {
 			// The reconciliation after a recovery needs the queue first.
 			c.term.StartTask(func() {
 				if c.term.SleepFor(bucketStoreDelay) {
-					c.ResumeStoredChanges(name)
+					c.resumeForOwner(owner, name)
 				}
 			})
 		}
@@ -197,12 +250,16 @@ func commutesWithObjectLock(change *pb.BucketChange) bool {
 	}
 }
 
-// runStoredChanges runs in the queue of the bucket, before any newer change. Without an error, only changes of the object lock remain,
+// runStoredChanges runs in the queue of the bucket, before any newer change that is not urgent. Without an error, only changes of the object lock remain,
 // and only if isLockWaiting. It fails with SlowDown or ServiceUnavailable, or because the term has ended.
-func (c *Coordinator) runStoredChanges(name string) (isLockWaiting bool, _ error) {
+func (c *Coordinator) runStoredChanges(owner admission.Owner, name string) (isLockWaiting bool, _ error) {
+	ctx := admission.WithRequest(c.term.GetContext(), owner, admission.ClassInteractive)
 	for skippedCount := 0; ; {
+		for run := c.queues.takeUrgentChange(name); run != nil; run = c.queues.takeUrgentChange(name) {
+			run()
+		}
 		var queue []*pb.BeginBucketChange
-		if err := c.term.ReadView(func(view statemachine.View) (err error) {
+		if err := c.term.ReadViewForOwner(owner, func(view statemachine.View) (err error) {
 			queue, err = systemstate.ReadBucketQueue(view, name, skippedCount+1)
 			return err
 		}); err != nil || len(queue) <= skippedCount {
@@ -210,7 +267,7 @@ func (c *Coordinator) runStoredChanges(name string) (isLockWaiting bool, _ error
 		}
 		queued, err := queue[skippedCount], error(errLockWaiting)
 		if skippedCount == 0 || commutesWithObjectLock(queued.Change) {
-			_, err = c.runBucketChange(c.term.GetContext(), queued.Change, queued.Requester)
+			_, err = c.runBucketChange(ctx, queued.Change, queued.Requester)
 		}
 		isUnavailable := errors.Is(err, object.ServiceUnavailable)
 		if isUnavailable && queued.Change.GetSetObjectLock() != nil {
@@ -221,7 +278,7 @@ func (c *Coordinator) runStoredChanges(name string) (isLockWaiting bool, _ error
 			return false, cmp.Or(c.term.GetContext().Err(), err)
 		}
 		identity := &pb.BucketChange{Name: name, RequestId: queued.Change.RequestId}
-		if _, err := c.term.ProposeCommand(&pb.SystemCommand{
+		if _, err := c.proposeForOwner(owner, queued.SizeVT(), &pb.SystemCommand{
 			Operation: &pb.SystemCommand_DequeueBucketChange{DequeueBucketChange: identity},
 		}); err != nil {
 			return false, err

@@ -89,7 +89,7 @@ func (u UsedBytes) AssessQuota(quota *pb.Quota, version clusterversion.Version) 
 }
 
 // MeasureBuckets queries each range that has one of the buckets once. It sorts bucketIDs.
-func (c *Coordinator) MeasureBuckets(bucketIDs []uint64) map[uint64]UsedBytes {
+func (c *Coordinator) MeasureBuckets(ctx context.Context, bucketIDs []uint64) map[uint64]UsedBytes {
 	if len(bucketIDs) == 0 {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (c *Coordinator) MeasureBuckets(bucketIDs []uint64) map[uint64]UsedBytes {
 		index := sort.Search(len(bucketIDs), func(index int) bool { return string(keys.GetBucketSpan(bucketIDs[index]).End) > string(span.Start) })
 		return index == len(bucketIDs) || !span.Overlaps(keys.GetBucketSpan(bucketIDs[index]))
 	})
-	ctx, cancel := context.WithTimeout(c.term.GetContext(), quotaUsageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quotaUsageTimeout)
 	defer cancel()
 	sums, err := metadataclient.SumUsage(ctx, c.queryObject, spans)
 	c.logQuotaFailure(err)
@@ -118,7 +118,7 @@ func (c *Coordinator) findQuotaChanges(buckets []*pb.Bucket) map[string]*pb.Quot
 	for _, bucket := range buckets {
 		bucketIDs = append(bucketIDs, bucket.Id)
 	}
-	measured, changes := c.MeasureBuckets(bucketIDs), map[string]*pb.QuotaState{}
+	measured, changes := c.MeasureBuckets(c.term.GetContext(), bucketIDs), map[string]*pb.QuotaState{}
 	for _, bucket := range buckets {
 		if next := measured[bucket.Id].AssessQuota(bucket.Config.Quota, c.term.GetClusterVersion()); !next.EqualVT(bucket.Config.Quota) {
 			changes[bucket.Name] = &pb.QuotaState{BucketId: bucket.Id, Quota: next}

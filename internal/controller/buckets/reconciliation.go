@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/statemachine"
@@ -125,6 +126,6 @@ func (c *Coordinator) reconcileBucket(name string, id uint64) error {
 	if err != nil {
 		return err
 	}
-	_ = c.finishPendingChange(result.PendingChange) // No request waits for the cause.
+	_ = c.finishPendingChange(admission.Owner{}, result.PendingChange) // No request waits for the cause.
 	return c.term.GetContext().Err()
 }

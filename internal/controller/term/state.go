@@ -3,6 +3,7 @@ package term
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 // MinReadInterval caps the linearizable reads of the system range at 200 a second, however many
 // nodes send heartbeats.
 const MinReadInterval = 5 * time.Millisecond
+
+// maxAccessChangeCount exceeds the changes that tenants can make between two heartbeats of a node, which would otherwise evict
+// the cached keys of all tenants.
+const maxAccessChangeCount = 8192
 
 // State is an immutable result of a linearizable read.
 type State struct {
@@ -54,13 +59,7 @@ func (t *Term) ConfirmState(ctx context.Context) (*State, error) {
 	if err := t.WaitForEvent(ctx, t.sampled); err != nil {
 		return nil, err
 	}
-	t.reads.mutex.Lock()
-	if t.reads.next == nil {
-		t.reads.next = &readRound{done: make(chan struct{})}
-		wakeup.NotifyWaiter(t.reads.requested)
-	}
-	round := t.reads.next
-	t.reads.mutex.Unlock()
+	round := t.requestReadRound()
 	if err := t.WaitForEvent(ctx, round.done); err != nil {
 		return nil, err
 	}
@@ -69,6 +68,17 @@ func (t *Term) ConfirmState(ctx context.Context) (*State, error) {
 		return nil, object.NewError(object.InvalidRequest, "the cluster is not initialized: run `rangestore init`")
 	}
 	return confirmed, round.err
+}
+
+// requestReadRound returns a round that has not begun.
+func (t *Term) requestReadRound() *readRound {
+	t.reads.mutex.Lock()
+	defer t.reads.mutex.Unlock()
+	if t.reads.next == nil {
+		t.reads.next = &readRound{done: make(chan struct{})}
+		wakeup.NotifyWaiter(t.reads.requested)
+	}
+	return t.reads.next
 }
 
 // RunReadRounds serves ConfirmState until the term ends.
@@ -105,7 +115,9 @@ func (t *Term) LoadState(view statemachine.View) error {
 		if state.ClusterVersion < clusterversion.Version5 {
 			next.Config.AccessKeys, err = systemstate.ReadAccessKeys(view)
 		} else {
-			next.AccessChanges, err = systemstate.ReadAccessChanges(view, state.ConfigVersion)
+			var stored []*pb.AccessChange
+			stored, err = systemstate.ReadAccessChanges(view, state.ConfigVersion)
+			next.AccessChanges = appendAccessChanges(next.AccessChanges, stored)
 		}
 		if err != nil {
 			return err
@@ -121,6 +133,14 @@ func (t *Term) LoadState(view statemachine.View) error {
 	}
 	t.confirmed.Store(next)
 	return nil
+}
+
+// appendAccessChanges returns the last maxAccessChangeCount of known and stored, which ascend. It modifies neither.
+func appendAccessChanges(known, stored []*pb.AccessChange) []*pb.AccessChange {
+	for len(known) > 0 && len(stored) > 0 && known[len(known)-1].ConfigVersion >= stored[0].ConfigVersion {
+		known = known[:len(known)-1]
+	}
+	return slices.Concat(known[max(0, len(known)+len(stored)-maxAccessChangeCount):], stored)
 }
 
 // GetSettings returns nil until the cluster is initialized.

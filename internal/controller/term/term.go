@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auditlog"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
@@ -23,7 +24,7 @@ type Store interface {
 	LocateRange(key keys.RangeKey) (location *pb.RangeLocation, isLeader bool)
 	HoldsLeadership(key keys.RangeKey) bool
 	Propose(key keys.RangeKey, command []byte, done func(result []byte, err error))
-	Read(key keys.RangeKey, done func(statemachine.View, error))
+	ReadWithLabel(label admission.Label, key keys.RangeKey, done func(statemachine.View, error))
 }
 
 // Term is one period in which a controller is active.
@@ -49,6 +50,9 @@ type Term struct {
 	needsRecords atomic.Bool
 	confirmed    atomic.Pointer[State]
 
+	commandSlots *admission.Semaphore
+	tenantMemory admission.Usage
+
 	taskMutex sync.Mutex
 	tasks     sync.WaitGroup
 }
@@ -57,7 +61,7 @@ type Term struct {
 func New(ctx context.Context, store Store, logger *slog.Logger) *Term {
 	t := &Term{
 		store: store, logger: logger, id: object.NewRandomID(), startedAt: time.Now(), sampled: make(chan struct{}),
-		reads: readRounds{requested: make(chan struct{}, 1)},
+		reads: readRounds{requested: make(chan struct{}, 1)}, commandSlots: admission.NewSemaphore(admission.CauseMetadata, commandSlotCount, nil),
 	}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	return t
@@ -205,8 +209,16 @@ func (t *Term) getCommandVersion() clusterversion.Version {
 
 // ReadView calls read with a linearizable view. After an error, read may still be running.
 func (t *Term) ReadView(read func(statemachine.View) error) error {
-	done := make(chan error, 1)
-	t.store.Read(keys.MakeSystemKey(), func(view statemachine.View, err error) {
+	return t.ReadViewForOwner(admission.Owner{}, read)
+}
+
+// ReadViewForOwner is ReadView in the tenant's share of the readers. It has no deadline, because a failed read ends the term.
+func (t *Term) ReadViewForOwner(owner admission.Owner, read func(statemachine.View) error) error {
+	done, label := make(chan error, 1), admission.Label{Tenant: owner.Tenant}
+	if owner != (admission.Owner{}) {
+		label.Class = admission.ClassInteractive
+	}
+	t.store.ReadWithLabel(label, keys.MakeSystemKey(), func(view statemachine.View, err error) {
 		if err == nil {
 			err = errors.Join(read(view), view.Iterator.Close())
 		}
