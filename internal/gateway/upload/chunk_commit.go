@@ -88,6 +88,7 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		c.waitForWakeup()
 	}
 	if c.err != nil {
+		c.discardChunk()
 		return nil, c.err
 	}
 	if c.isAcknowledged {
@@ -100,6 +101,7 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		c.permit.FinishCall(true)
 		c.permit = admission.Permit{}
 		if err := c.checkCaller(c.ctx); err != nil {
+			c.discardChunk()
 			return nil, err
 		}
 	}
@@ -122,6 +124,13 @@ func (c *chunkCommit) commitChunk() (*pb.Outcome, error) {
 		writer.stageTimes.recordWrite(&c.timeline)
 	}
 	return outcome, clustercall.ConvertMetadataError(err)
+}
+
+// discardChunk follows a failure before the proposal. A recall can still commit a delegated part.
+func (c *chunkCommit) discardChunk() {
+	if c.volumeID[0] != 0 && c.delegated.writeID == nil {
+		c.discardChunks(c.ctx)
+	}
 }
 
 // waitForWakeup also prefetches what the request needs to return. Thousands of others may have run meanwhile.

@@ -231,14 +231,16 @@ func (w *partWrite) commitStream(ctx context.Context, bucketID uint64, first mem
 		first.ReleaseBuffer()
 		return nil, err
 	}
-	if err := w.storeChunks(ctx, first); err != nil {
-		return nil, err
+	err := w.storeChunks(ctx, first)
+	if err == nil {
+		w.part.Size = w.reader.readSize
+		err = w.finishDigests(w.reader.getDigester())
 	}
-	w.part.Size = w.reader.readSize
-	if err := w.finishDigests(w.reader.getDigester()); err != nil {
-		return nil, err
+	if err == nil {
+		err = w.checkCommit(ctx)
 	}
-	if err := w.checkCommit(ctx); err != nil {
+	if err != nil {
+		w.discardChunks(ctx)
 		return nil, err
 	}
 	return w.writer.Ranges.ProposeCommand(ctx, w.request.SignedAt, w.rangeKey, &w.command)
@@ -259,7 +261,7 @@ func (w *partWrite) storeChunks(ctx context.Context, data memorybudget.Buffer) (
 	defer func() {
 		cancel()
 		for _, done := range pipeline.pending {
-			<-done
+			w.part.VolumeIds = append(w.part.VolumeIds, (<-done).volumeID)
 		}
 	}()
 	for len(data.Bytes) > 0 {
@@ -392,6 +394,8 @@ func (w *partWrite) storeChunk(ctx context.Context, index uint32, content []byte
 	header := w.describeChunk(new(chunkHeader), index, len(stored.Bytes))
 	volumeID, err := clustercall.RunAdmitted(ctx, writer.Gate, admission.OperationChunkWrite, len(stored.Bytes),
 		func() (uint64, error) {
+			ctx, stop := delayCancellation(ctx)
+			defer stop()
 			return writer.Volumes.WriteChunks(ctx, []*pb.ShardHeader{header}, stored)
 		})
 	if err != nil {

@@ -131,6 +131,10 @@ func (b *writeBatch) storeChunks() {
 	if len(b.writes) > 1 {
 		// One client must not end the writes of others. The volume client has its own timeouts.
 		ctx = context.WithoutCancel(ctx)
+	} else {
+		var stop func()
+		ctx, stop = delayCancellation(ctx)
+		defer stop()
 	}
 	volumeID, err := writer.Volumes.WriteChunks(ctx, headers, stored)
 	remaining, storedAt := stored.Bytes, time.Now()

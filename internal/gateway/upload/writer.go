@@ -3,7 +3,8 @@
 // Invariants:
 //
 //  1. A part is proposed only after its body has reached io.EOF, its digests have matched and every chunk is durable.
-//     The holder of a delegation may acknowledge it then instead; see package delegation. A Writer never deletes a chunk.
+//     The holder of a delegation may acknowledge it then instead; see package delegation. A Writer never deletes a chunk:
+//     discardChunks proposes a failed write in a form that cannot commit.
 //  2. A part is committed only under the range key that its chunks name as their owner. Otherwise the sweeper would
 //     find them unreferenced.
 //  3. Object bytes leave for a disk only encrypted, and each attempt has its own write ID and key.
