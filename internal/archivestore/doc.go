@@ -20,4 +20,5 @@
 //   - Few are open: one replicated and one coded per 128 nodes, and for each node a replicated one without it.
 //   - Their writes go ahead of clients' in a disk's queue, and may fill a disk to 99.9%.
 //   - They are not swept, re-encoded or moved for balance. A sealed one is removed once it is empty.
+//     The owner of the names empties those that a conversion replaces.
 package archivestore

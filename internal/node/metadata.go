@@ -97,7 +97,7 @@ func (n *Node) startMetadata(options MetadataOptions) error {
 	n.startBlobClient(options.Directory)
 	m.archiver = archive.NewWriter(archive.Options{Store: store, Blobs: n.blobs, Cluster: n.member,
 		Requests: m.archiveRequests, Logger: logger,
-		SendAudit: n.sendArchiveAudit})
+		SendAudit: n.sendArchiveAudit, GetSettings: n.member.GetSettings})
 	volumes := n.startVolumeClient("", 0)
 	m.maintainer = maintenance.New(maintenance.Options{Store: store, Majority: n.metadata.RequireMajority(),
 		Feeds:  feedclient.Client{Query: n.metadata.Query},

@@ -5,6 +5,9 @@ import "github.com/rangestore/rangestore/internal/pb"
 const (
 	// FullDiskPercent is the fill at which a disk refuses client writes and gets no new volume members.
 	FullDiskPercent = 95
+	// ReencodingDiskPercent is the fill up to which a disk takes re-encoded or converted chunks. The rest is for clients, because
+	// the former shards are deleted only after the reclaim delay.
+	ReencodingDiskPercent = 90
 	// FillingDiskPercent is the fill from which a disk is nearly full.
 	FillingDiskPercent = 85
 	// metadataReserveSize is the least space that a small metadata disk keeps for deletions and compactions.

@@ -192,6 +192,18 @@ func (d *disk) checkSpace(volumeID uint64, isRepair bool) error {
 	return nil
 }
 
+// checkReencodingSpace is checkSpace for a re-encoded shard of size bytes that the scheduler has admitted. It counts the other
+// admitted requests, because the tasks of all nodes can write to the disk at once.
+func (d *disk) checkReencodingSpace(size int) error {
+	capacity, available := d.getSpace()
+	available -= d.scheduler.classes[priorityRepair].queuedCost.Load() - int64(size+minRequestCost)
+	if available <= capacity/100*(100-object.ReencodingDiskPercent) {
+		return object.NewError(object.StorageFull, "disk %q on %s has %d of %d bytes available, and refuses re-encoded shards at %d%% full",
+			d.directory, d.options.Address, max(0, available), capacity, object.ReencodingDiskPercent)
+	}
+	return nil
+}
+
 func (d *disk) getReport() *pb.DiskReport {
 	report := &pb.DiskReport{DiskId: d.id, Path: d.directory, BootId: d.bootID, IsFailed: d.store.GetFailure() != nil, MountPosition: d.mountPosition,
 		Device: d.device}

@@ -259,3 +259,33 @@ func TestIdentityKeepsEarlierReleasesAwayOnceTheUpgradeIsFinalized(t *testing.T)
 	require.Equal(t, diskID, node.Service.ListDisks()[0].DiskId)
 	require.True(t, hasVersion(5))
 }
+
+func TestConcurrentReencodedShardsLeaveSpaceForClients(t *testing.T) {
+	const shardSize = 100_000
+	fileSystem := volumefile.NewMemoryFS()
+	fileSystem.SetCapacity(10 << 20)
+	node := storagetest.Start(t, storage.Options{FS: fileSystem})
+	member := node.OpenMember(t, 0, 1, 0, false)
+	for number := range 85 {
+		require.NoError(t, writeShard(t, node, member, number, shardSize, false))
+	}
+	results := make(chan error, 32)
+	for number := range cap(results) {
+		go func() {
+			header := &pb.ShardHeader{Chunk: &pb.ChunkReference{WriteId: getChunkID(100 + number).WriteId}, ChunkSize: shardSize}
+			_, _, err := rpc.WriteShard.CallWithPayload(t.Context(), node.Client, node.Address,
+				&pb.WriteShardRequest{Member: member, Header: header, IsBackground: true}, buffer.Slice{Bytes: make([]byte, shardSize)})
+			results <- err
+		}()
+	}
+	writtenCount := 0
+	for range cap(results) {
+		if err := <-results; err == nil {
+			writtenCount++
+		} else {
+			require.ErrorIs(t, err, object.StorageFull)
+		}
+	}
+	require.Positive(t, writtenCount)
+	require.NoError(t, writeShard(t, node, member, 200, shardSize, false))
+}

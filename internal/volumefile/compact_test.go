@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/object"
 )
 
 // createSparseMember returns a sealed member that has lost every second shard, on a disk with availableSize bytes left.
@@ -67,5 +69,22 @@ func TestRewriteRunsOnceTheDiskHasSpace(t *testing.T) {
 	require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
 	size, _ := getFileSize(t, member)
 	require.Less(t, size, int64(420_000))
+	requireShards(t, member, kept)
+}
+
+func TestReclaimingLeavesTheSpaceOfClients(t *testing.T) {
+	const capacity, headroom = 64 << 20, 256 << 10
+	const reserve = capacity / 100 * (100 - object.FullDiskPercent)
+	fileSystem := NewMemoryFS()
+	member, kept := createSparseMember(t, fileSystem, 0)
+	usedSize, _, _ := fileSystem.GetSpace("/")
+	fileSystem.SetCapacity(capacity)
+	filler, err := fileSystem.CreateFile("/filler")
+	require.NoError(t, err)
+	require.NoError(t, filler.WriteAt([][]byte{AllocateBlocks(int(capacity - usedSize - reserve - headroom))}, 0))
+	require.NoError(t, member.ReclaimSpace(t.Context(), skipThrottle))
+	size, allocated := getFileSize(t, member)
+	require.Greater(t, size, int64(2*420_000), "the member is compacted in place")
+	require.Less(t, allocated, int64(420_000))
 	requireShards(t, member, kept)
 }

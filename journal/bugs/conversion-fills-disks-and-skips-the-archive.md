@@ -1,19 +1,32 @@
-# A conversion fills the disks, and skips the archive
+# A conversion filled the disks, and skipped the archive
 
-**Found by** an independent tester. **Open:** no fix has been tried.
+**Found by** an independent tester.
 
-## A conversion can fill the disks
+## Full disks
 
-**Symptom.** With disks over about 80% full, a conversion can take them to 95%. Writes then get `507` until the old shards are reclaimed, after `reclaim-delay`. Nodes with many large disks are less exposed.
+**Symptom.** A conversion took disks from 84% to 95% within seconds. Writes then got `507` until the old shards were reclaimed, after `reclaim-delay`.
 
-**Cause.** Tasks start by the last reported fill, and reserve no space for their volumes.
+**Cause.** The limit of 90% was checked only when a task started, against the last report. The disks admitted whole volumes up to the clients' limit. Re-encoding had the same mistake.
 
-**Test.** `TestKnownIssueConversionFillsTheDisks`.
+**Fix.** The disk refuses re-encoded shards from 90%, and counts those in its queue. Targets avoid such disks. The rewrite of a member no longer takes a disk past 95% either: it compacts in place instead.
 
-## A conversion skips the volumes of the metadata archive
+**Rejected.** Reserving a source's size in the planner. A source can be larger than the space under 90%, and would then never move, while a partial move frees space for the next.
 
-**Symptom.** `status` calls all volumes converted, but a decommission is refused, because an archive volume needs as many nodes as the former code.
+**Cost.** The chunks in progress at a refusal leave orphans until the next sweep. A node of the previous release still admits up to 95%.
 
-**Cause.** The conversion neither moves nor counts archive volumes, and an idle range keeps its snapshot.
+**Tests.** `TestConcurrentReencodedShardsLeaveSpaceForClients`, `TestConversionTargetsAvoidDisksThatRefuseThem`, `TestReclaimingLeavesTheSpaceOfClients`.
 
-**Test.** `TestKnownIssueConversionSkipsArchiveVolumes`.
+## The volumes of the metadata archive
+
+**Symptom.** `status` called all volumes converted, but a decommission was refused, because an archive volume needed as many nodes as the former code.
+
+**Cause.** The conversion neither moved nor counted archive volumes, and an idle range keeps its snapshot.
+
+**Fix.** The archive's collector writes each blob of such a volume again under the same name. It deletes the former one after two listings with a durable copy, so that no concurrent listing misses both.
+The sweep retires the emptied volume, which counts as remaining until then.
+
+**Rejected.** A new snapshot of each affected range: it reads the range, and does not cover the blobs of ranges that have split or diverged.
+
+**Cost.** A conversion takes at least 30 s. One node copies the blobs, one at a time, for 5 s of each pass, which is slow for a large archive.
+
+**Tests.** `TestConversionMovesBlobsOnceTheirCopiesAreDurable`, `TestConversionLastsUntilTheArchiveVolumesAreRetired`.

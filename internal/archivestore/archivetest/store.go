@@ -37,6 +37,9 @@ type storedBlob struct {
 
 // Store is an archivestore.Store. Its zero value is empty and ready.
 type Store struct {
+	// VolumeID, if set, is that of new blobs.
+	VolumeID uint64
+
 	mutex      sync.Mutex
 	blobs      map[string]*storedBlob // by write ID
 	writeCount uint64
@@ -91,7 +94,8 @@ func (s *Store) WriteBlob(ctx context.Context, name string, data []byte) (archiv
 		s.blobs = map[string]*storedBlob{}
 	}
 	writeID := binary.BigEndian.AppendUint64(make([]byte, 8), s.writeCount)
-	blob := archivestore.Blob{Name: name, Size: len(data), Address: &pb.BlobAddress{VolumeId: object.FirstArchiveVolumeID, WriteId: writeID}}
+	address := &pb.BlobAddress{VolumeId: cmp.Or(s.VolumeID, object.FirstArchiveVolumeID), WriteId: writeID}
+	blob := archivestore.Blob{Name: name, Size: len(data), Address: address}
 	s.blobs[string(writeID)] = &storedBlob{archivestore.ListedBlob{Blob: blob, IsFullyStored: true}, slices.Clone(data)}
 	s.mutex.Unlock()
 	if err := s.runHook(ctx, AfterWrite, name); err != nil {

@@ -20,6 +20,8 @@ const (
 	targetCapacityDivisor = 256
 	targetAgeDivisor      = 4
 	maxTargetIdleTime     = 10 * time.Second
+	// archiveConversionSweepDelay is the time between two sweeps of any of the archive volumes that are being converted.
+	archiveConversionSweepDelay = time.Second
 )
 
 type volumeCode struct{ dataCount, parityCount uint8 }
@@ -53,18 +55,25 @@ func (v *volume) getConvertibleCode() volumeCode {
 
 // isConversionOrdered reports whether the operator has ordered volumes with code to be converted.
 func (s *state) isConversionOrdered(code volumeCode) bool {
-	conversion := s.settings.GetConversion()
-	target := volumeCode{uint8(conversion.GetCode().GetDataCount()), uint8(conversion.GetCode().GetParityCount())}
-	return conversion != nil && code != (volumeCode{}) && code != target && (code.parityCount <= target.parityCount || conversion.AllowsLessParity)
+	return object.IsConversionOrdered(s.settings.GetConversion(), uint32(code.dataCount), uint32(code.parityCount))
 }
 
-func (s *state) countUnconvertedVolumes() (volumeCount int) {
-	for code, count := range s.risks.codeCounts {
+// countUnconvertedVolumes takes one of the maps of riskTotals.
+func (s *state) countUnconvertedVolumes(codeCounts map[volumeCode]int) (volumeCount int) {
+	for code, count := range codeCounts {
 		if s.isConversionOrdered(code) {
 			volumeCount += count
 		}
 	}
 	return volumeCount
+}
+
+// getSweepDelay shortens the delay for an archive volume that the archive's collector is emptying, since its sweep retires it.
+func (s *state) getSweepDelay(v *volume, delay time.Duration) time.Duration {
+	if object.IsArchiveConversionOrdered(s.settings.GetConversion(), v.id) {
+		return min(delay, archiveConversionSweepDelay*time.Duration(s.countUnconvertedVolumes(s.risks.archiveCodeCounts)))
+	}
+	return delay
 }
 
 func (s *state) listStoredCodes() (usages []*pb.CodeUsage) {
@@ -106,9 +115,8 @@ func (s *scheduler) describeConversion() *pb.ConversionProgress {
 	if s.settings.GetConversion() == nil {
 		return nil
 	}
-	progress := &pb.ConversionProgress{
-		Code: s.settings.Conversion.Code, RemainingVolumeCount: uint64(s.countUnconvertedVolumes()), ConvertedBytes: s.convertedBytes,
-	}
+	remainingCount := s.countUnconvertedVolumes(s.risks.codeCounts) + s.countUnconvertedVolumes(s.risks.archiveCodeCounts)
+	progress := &pb.ConversionProgress{Code: s.settings.Conversion.Code, RemainingVolumeCount: uint64(remainingCount), ConvertedBytes: s.convertedBytes}
 	if progress.RemainingVolumeCount > 0 {
 		progress.PauseCause = s.describeConversionPause()
 	}
@@ -123,7 +131,7 @@ func (s *scheduler) planConversions() {
 		}
 		return isExpired
 	})
-	hasUnconverted := s.countUnconvertedVolumes() > 0
+	hasUnconverted := s.countUnconvertedVolumes(s.risks.codeCounts) > 0
 	if !hasUnconverted && len(s.conversions) == 0 {
 		return
 	}
@@ -237,5 +245,7 @@ func (s *scheduler) isTargetReusable(target *conversionTarget) bool {
 		return false
 	}
 	memberSize := target.movedBytes / int64(target.record.Code.DataCount)
-	return !slices.ContainsFunc(target.disks, func(d *disk) bool { return memberSize >= d.report.GetCapacityBytes()/targetCapacityDivisor })
+	return !slices.ContainsFunc(target.disks, func(d *disk) bool {
+		return memberSize >= d.report.GetCapacityBytes()/targetCapacityDivisor || !d.takesReencodings()
+	})
 }

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -149,5 +151,59 @@ func TestConversionSpreadsItsTargets(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(countByAddress))), len(targets)*memberCount/nodeCount+1)
+	})
+}
+
+func TestConversionLastsUntilTheArchiveVolumesAreRetired(t *testing.T) {
+	runSimulation(t, 9, 1, func(s *simulator) {
+		s.addCodedVolume(6, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+		record := s.records[1]
+		record.Id = object.NewArchiveVolumeID(6, 3)
+		s.records = map[uint64]*pb.Volume{record.Id: record}
+		s.referencedCounts[record.Id] = 1
+		for slot, member := range record.Members {
+			d := s.nodes[slot].disks[member.DiskId]
+			d.members[1].VolumeId = record.Id
+			d.members = map[uint64]*pb.MemberInfo{record.Id: d.members[1]}
+		}
+		s.setCode(4, 3)
+		s.setConversion(&pb.Conversion{Code: s.settings.ErasureCode})
+		s.startPlanner()
+		advanceTime(time.Minute)
+		s.requireFullRedundancy()
+		require.EqualValues(s.t, 1, s.planner.GetStatus().Conversion.RemainingVolumeCount)
+
+		s.changeNode(0, func(*simulatedNode) { // The sweep has found the volume empty.
+			s.records[record.Id] = &pb.Volume{Id: record.Id, Generation: s.records[record.Id].Generation + 1, IsSealed: true, IsSwept: true}
+			for slot, member := range record.Members {
+				delete(s.nodes[slot].disks[member.DiskId].members, record.Id)
+			}
+		})
+		s.startPlanner()
+		advanceTime(time.Minute)
+		require.Zero(s.t, s.planner.GetStatus().Conversion.RemainingVolumeCount)
+		require.NoError(s.t, s.planner.CheckDecommission("storage-0"))
+	})
+}
+
+func TestConversionTargetsAvoidDisksThatRefuseThem(t *testing.T) {
+	runSimulation(t, 10, 2, func(s *simulator) {
+		ids := s.addConversionSources(40, 3)
+		for _, n := range s.nodes {
+			for id, d := range n.disks {
+				d.usedBytes = simulatedCapacity / 100 * int64(88+3*(id%2))
+			}
+		}
+		s.moveChunks = func(_, targetID uint64) error {
+			for _, member := range s.records[targetID].Members {
+				assert.Zero(s.t, member.DiskId%2, "a member of target %d is on a disk that is 91%% full", targetID)
+			}
+			return nil
+		}
+		s.setCode(6, 3)
+		s.setConversion(&pb.Conversion{Code: s.settings.ErasureCode})
+		s.startPlanner()
+		advanceTime(10 * time.Minute)
+		require.Zero(s.t, s.countUnmovedVolumes(ids))
 	})
 }

@@ -1,13 +1,15 @@
 package volumeplanner
 
-import "time"
+import (
+	"time"
+
+	"github.com/rangestore/rangestore/internal/object"
+)
 
 const (
 	// growthSettleTime is how long a growing cluster must have had the nodes and the space for the erasure code before it uses it.
-	growthSettleTime = 30 * time.Second
-	// maxReencodingPercent is the fill up to which a disk takes re-encoded chunks. The rest is for clients, because the copies
-	// are deleted only after the reclaim delay.
-	maxReencodingPercent = 90
+	growthSettleTime     = 30 * time.Second
+	maxReencodingPercent = object.ReencodingDiskPercent
 )
 
 // growth delays the change from copies to the erasure code in a cluster that stores object bytes and has no coded volume. The

@@ -154,7 +154,8 @@ func (s *state) chooseDisk(kind poolKind, disks []*disk, getLoad func(*disk) int
 			continue
 		}
 		load := (float64(getLoad(d)) + s.random.Float64()) / float64(d.report.AvailableBytes)
-		if cost := load + float64(convertBool(d.isSlow())+2*convertBool(d.isDraining))*slowDiskCost; cost < bestCost {
+		isRefusing := kind == poolReencoding && !d.takesReencodings()
+		if cost := load + float64(convertBool(d.isSlow())+2*convertBool(d.isDraining || isRefusing))*slowDiskCost; cost < bestCost {
 			best, bestCost = d, cost
 		}
 	}

@@ -16,7 +16,9 @@ type volumeRisk struct {
 	// spareCount is the number of usable members beyond those that a read needs.
 	spareCount uint8
 	// code is zero unless the volume counts in riskTotals.codeCounts.
-	code          volumeCode
+	code volumeCode
+	// archiveCode is the same for riskTotals.archiveCodeCounts.
+	archiveCode   volumeCode
 	degradedBytes int64
 }
 
@@ -24,11 +26,11 @@ type volumeRisk struct {
 type riskTotals struct {
 	// volumeCounts is indexed by volumeRisk.spareCount.
 	volumeCounts [64]int
-	// codeCounts has the coded object volumes that no conversion has emptied.
-	codeCounts             map[volumeCode]int
-	degradedBytes          int64
-	scanWaitingCount       int
-	comparisonWaitingCount int
+	// codeCounts has the coded object volumes that no conversion has emptied, and archiveCodeCounts the archive volumes.
+	codeCounts, archiveCodeCounts map[volumeCode]int
+	degradedBytes                 int64
+	scanWaitingCount              int
+	comparisonWaitingCount        int
 }
 
 func (t *riskTotals) updateVolume(v *volume, assessment volumestate.Assessment, awaitsScan bool) {
@@ -39,6 +41,10 @@ func (t *riskTotals) updateVolume(v *volume, assessment volumestate.Assessment, 
 	}
 	if !v.isConverted {
 		v.risk.code = v.getConvertibleCode()
+	}
+	if object.IsArchiveVolume(v.id) && len(v.disks) > 0 {
+		dataCount, parityCount := object.GetArchiveCode(v.id)
+		v.risk.archiveCode = volumeCode{uint8(dataCount), uint8(parityCount)}
 	}
 	if v.isDegraded && !object.IsArchiveVolume(v.id) {
 		v.risk.degradedBytes = v.estimateMemberSize() * int64(v.dataCount)
@@ -55,6 +61,9 @@ func (t *riskTotals) addRisk(risk volumeRisk, sign int) {
 	}
 	if risk.code != (volumeCode{}) {
 		t.codeCounts[risk.code] += sign
+	}
+	if risk.archiveCode != (volumeCode{}) {
+		t.archiveCodeCounts[risk.archiveCode] += sign
 	}
 }
 

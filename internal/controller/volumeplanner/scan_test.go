@@ -71,6 +71,10 @@ func TestDeferredVolumeGetsNoVerdict(t *testing.T) {
 		s.setState(pb.NodeState_NODE_STATE_DECOMMISSIONING, 0, 1, 2)
 		s.startPlanner()
 		advanceTime(time.Minute)
+		require.Zero(s.t, s.deferredVolumeID)
+		for _, request := range s.takeRepairs() {
+			require.False(s.t, request.IsUnreferenced, "volume %d is rebuilt empty", request.Target.VolumeId)
+		}
 		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "lacks 1 referenced chunks")
 	})
 }

@@ -69,7 +69,7 @@ func newState(recovery *pb.ClusterRecovery, seed uint64) *state {
 		volumes:       volumeTable{pagesByNumber: map[uint64]*volumePage{}},
 		nextVolumeID:  1,
 		copiedVolumes: map[*volume]*reencoding{},
-		volumeTotals:  volumeTotals{risks: riskTotals{codeCounts: map[volumeCode]int{}}},
+		volumeTotals:  volumeTotals{risks: riskTotals{codeCounts: map[volumeCode]int{}, archiveCodeCounts: map[volumeCode]int{}}},
 		scanOutcomes: scanOutcomes{
 			failedScans: map[*volume]*failedScan{}, losses: map[*volume]*failedScan{}, acceptedLosses: map[*volume]map[lossKey]referencescan.Loss{},
 		},

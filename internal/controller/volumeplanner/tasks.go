@@ -266,7 +266,7 @@ func (s *scheduler) startSweep(v *volume, executor *node) {
 				s.logger.Debug("volume sweep failed", "volume_id", v.id, "error", err)
 				v.sweepAt, v.executorOffset = s.now+failedSweepDelay, v.executorOffset+1
 			} else {
-				v.sweepAt = s.now + time.Duration(result.NextSweepDelayUs)*time.Microsecond
+				v.sweepAt = s.now + s.getSweepDelay(v, time.Duration(result.NextSweepDelayUs)*time.Microsecond)
 				v.checkedDigest = result.CheckedDigest
 				s.setMemberSize(v, result.MemberSize)
 				if result.HasLargeCopies {

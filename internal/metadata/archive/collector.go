@@ -33,6 +33,8 @@ type collector struct {
 	firstCandidate string
 	// unmergeable has the small logs whose merge with their successors has exceeded the size of a segment.
 	unmergeable map[Name]bool
+	// isCopied has the names that the last pass has listed both in a volume that a conversion empties, and durably in another.
+	isCopied map[Name]bool
 }
 
 // collection is one pass over a scan.

@@ -33,6 +33,7 @@
 //
 // The leader of the system range deletes superseded blobs and merges small logs. It also audits the ranges of every store in each
 // listing. A store replaces an unreadable tail by a log, and any other unreadable blob by a base.
+// During a conversion of the erasure code, that leader also moves the blobs of other codes.
 //
 // # Invariants
 //

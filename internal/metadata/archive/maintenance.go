@@ -66,5 +66,5 @@ func (c *collector) processScan(ctx context.Context, scan archivestore.Scan, aud
 	}
 	err = pass.readManifestsAndTails(ctx)
 	pass.answerAudits(audits)
-	return pass.blobCount, errors.Join(err, pass.collectBlobs(ctx))
+	return pass.blobCount, errors.Join(err, pass.collectBlobs(ctx), pass.convertBlobs(ctx))
 }

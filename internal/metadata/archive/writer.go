@@ -55,6 +55,8 @@ type Options struct {
 	// SendAudit calls HandleAudit on the leader of the system range.
 	SendAudit func(context.Context, *pb.ArchiveAuditRequest) (*pb.ArchiveAuditResponse, error)
 	Logger    *slog.Logger
+	// GetSettings may be nil, or return nil.
+	GetSettings func() *pb.Settings
 }
 
 // limits shape the archive. Sizes are in bytes. Tests lower them.
