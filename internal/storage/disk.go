@@ -60,7 +60,8 @@ type disk struct {
 	unscrubbedCount atomic.Int64
 
 	monitorRoundCount atomic.Int64
-	// monitorStall is the time.Duration for which the watchdog has seen no round end.
+	reads             pendingOperations
+	// monitorStall is the time.Duration for which the watchdog has seen no round end, or one read pending.
 	monitorStall atomic.Int64
 	// identityFileMutex serializes the writers of the identity files. identityMutex is never held during I/O.
 	identityFileMutex, identityMutex sync.Mutex
@@ -150,7 +151,7 @@ func (s *Service) openDisk(directory string, policy openPolicy) (_ *disk, err er
 	_ = readStateFile(options.FS, filepath.Join(directory, mountsFileName), &d.storedMounts) // The other disks have it too.
 	_ = readStateFile(options.FS, filepath.Join(directory, clusterKeyFileName), &d.storedClusterKey)
 	d.store, err = volumefile.Open(volumefile.Options{
-		FS: s.metrics.newMeteredFS(options.FS, directory), Directory: d.getMemberDirectory(), DiskID: d.id,
+		FS: s.metrics.newMeteredFS(options.FS, directory, &d.reads), Directory: d.getMemberDirectory(), DiskID: d.id,
 		Logger: options.Logger,
 	})
 	if err != nil {
@@ -239,9 +240,9 @@ func (d *disk) runMonitor(ctx context.Context) {
 	})
 }
 
-// runWatchdog fails a disk on which a write or the monitor hangs. It does no I/O, so it cannot hang itself.
+// runWatchdog fails a disk on which a write, a read or the monitor hangs. It does no I/O, so it cannot hang itself.
 func (d *disk) runWatchdog(ctx context.Context) {
-	var stalledCommitChecks, stalledMonitorChecks int
+	var stalledCommitChecks, stalledMonitorChecks, stalledReadChecks int
 	var lastRoundCount int64
 	maxStalledChecks := int(cmp.Or(d.options.StallTimeout, defaultStallTimeout) / monitorInterval)
 	d.runPeriodically(ctx, monitorInterval, func() {
@@ -252,8 +253,11 @@ func (d *disk) runWatchdog(ctx context.Context) {
 		if roundCount := d.monitorRoundCount.Load(); roundCount != lastRoundCount {
 			stalledMonitorChecks, lastRoundCount = 0, roundCount
 		}
-		d.monitorStall.Store(int64(monitorInterval) * int64(stalledMonitorChecks))
-		if stalledChecks := max(stalledCommitChecks, stalledMonitorChecks); stalledChecks > maxStalledChecks {
+		if stalledReadChecks++; d.reads.advanceGeneration() {
+			stalledReadChecks = 0
+		}
+		d.monitorStall.Store(int64(monitorInterval) * int64(max(stalledMonitorChecks, stalledReadChecks)))
+		if stalledChecks := max(stalledCommitChecks, stalledMonitorChecks, stalledReadChecks); stalledChecks > maxStalledChecks {
 			_ = d.store.FailDisk(fmt.Errorf("an operation has not finished for %v", monitorInterval*time.Duration(stalledChecks)))
 		}
 	})

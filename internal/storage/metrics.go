@@ -98,13 +98,16 @@ func (m *operationMeter) endOperation(start time.Time, size int) {
 type meteredFS struct {
 	volumefile.FS
 	read, write, sync operationMeter
+	// reads includes the other calls that read from the device.
+	reads *pendingOperations
 }
 
-func (m *Metrics) newMeteredFS(base volumefile.FS, directory string) *meteredFS {
+func (m *Metrics) newMeteredFS(base volumefile.FS, directory string, reads *pendingOperations) *meteredFS {
 	depth := m.queueDepth.WithLabelValues(directory)
 	m.failureCount.WithLabelValues(directory)
 	return &meteredFS{
 		FS:    base,
+		reads: reads,
 		read:  operationMeter{m.latency.WithLabelValues(directory, "read"), m.transferredBytes.WithLabelValues(directory, "read"), depth},
 		write: operationMeter{m.latency.WithLabelValues(directory, "write"), m.transferredBytes.WithLabelValues(directory, "write"), depth},
 		sync:  operationMeter{m.latency.WithLabelValues(directory, "sync"), nil, depth},
@@ -117,6 +120,7 @@ func (m *meteredFS) CreateFile(path string) (volumefile.File, error) {
 }
 
 func (m *meteredFS) OpenFile(path string) (volumefile.File, error) {
+	defer m.reads.beginOperation().Add(-1)
 	file, err := m.FS.OpenFile(path)
 	return meteredFile{file, m}, err
 }
@@ -127,6 +131,7 @@ type meteredFile struct {
 }
 
 func (f meteredFile) ReadAt(destination []byte, offset int64) (int, error) {
+	defer f.meters.reads.beginOperation().Add(-1)
 	start := f.meters.read.beginOperation()
 	count, err := f.File.ReadAt(destination, offset)
 	f.meters.read.endOperation(start, count)
@@ -134,10 +139,16 @@ func (f meteredFile) ReadAt(destination []byte, offset int64) (int, error) {
 }
 
 func (f meteredFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
+	defer f.meters.reads.beginOperation().Add(-1)
 	start := f.meters.read.beginOperation()
 	count, err := f.File.ReadDirectAt(destination, offset)
 	f.meters.read.endOperation(start, count)
 	return count, err
+}
+
+func (f meteredFile) Prefetch(offset, length int64) {
+	defer f.meters.reads.beginOperation().Add(-1)
+	f.File.Prefetch(offset, length)
 }
 
 func (f meteredFile) WriteAt(segments [][]byte, offset int64) error {

@@ -18,7 +18,7 @@
 //  9. Archive volumes (see package archivestore) open only once a writer has asked for them, and are offered to no gateway.
 //  10. A replicated volume with fewer slots than a new one counts as degraded, and gets the missing slots.
 //  11. An object volume becomes a tombstone only after a scan that may release disks has found no reference to it, and no
-//     shard on its members that are online. A member of a tombstone that has shards is adopted, never dropped.
+//     shard on its members that are online. A member of a tombstone that has an intact shard is adopted, never dropped.
 //
 // # Structure
 //

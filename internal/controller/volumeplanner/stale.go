@@ -130,6 +130,9 @@ func (s *scheduler) planStaleMember(member *staleMember, v *volume) (action pb.S
 		open != nil && open.record == nil || s.recovery.GetVolumeEpoch() != 0 && d.isAwaitingInspection() {
 		return 0, false
 	}
+	if v != nil && len(v.disks) == 0 && s.recovery.GetVolumeEpoch() == 0 { // No record was lost, so nothing refers to a tombstone.
+		return pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE, true
+	}
 	if v == nil || len(v.disks) == 0 {
 		return pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP, true
 	}

@@ -57,6 +57,8 @@
 // one, or drops it. A drop also needs every recorded member to answer, and to have each of those chunks. Otherwise the node logs
 // keeping a stale volume member: that file may hold the last copy, even if it is damaged now. A member that has shards and no
 // record at all is kept, and so is one that cannot be listed, for example because the node has too many open files.
+// A member of a tombstone is adopted if it has an intact shard. Otherwise it is dropped, unless a readable header names a referenced
+// chunk, or invariant 8 or 9 keeps it.
 //
 // A disk holds one member of a volume. If the target of a repair still has the member of another slot, no scan could release
 // that before the repair. It is dropped once the members that answer have or can rebuild its shards, apart from those with a

@@ -76,8 +76,9 @@ func (w *Worker) dropStaleMember(ctx context.Context, request *pb.StaleMemberReq
 	}
 	hasContent := info.GetShardCount() > 0 || info.GetIsDamaged()
 	// No member of an open volume has been replaced.
-	isKept := request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP && record.IsSealed && (hasContent || isFormer)
-	if isKept && !isFormer && len(record.Members) > 0 {
+	isKept := request.Action == pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP && record.IsSealed && len(record.Members) > 0 &&
+		(hasContent || isFormer)
+	if isKept && !isFormer {
 		record, err = w.updateRecord(ctx, record, func(updated *pb.Volume) {
 			addFormerMember(updated, &pb.VolumeMember{DiskId: member.DiskId, Address: w.address})
 		})
@@ -109,9 +110,12 @@ func (w *Worker) copyStaleShards(
 	members := w.collectMemberStatuses(ctx, record, 0, rpc.GetMember)
 	pass := w.newRestorePass(members, member, info)
 	pass.isVerified = action == pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE
+	if len(record.Members) == 0 {
+		return record, pass.checkUnrecordedMember(ctx)
+	}
 	presentCount := members.present.GetCount()
 	var keepErr error
-	if presentCount == 0 || presentCount < len(record.Members) {
+	if presentCount < len(record.Members) {
 		keepErr = object.NewError(object.ServiceUnavailable, "keeping %d shards of volume %d on disk %x: %d of its %d recorded members answer",
 			info.ShardCount, record.Id, member.DiskId, presentCount, len(record.Members))
 	} else if info.HasUnreadRecords {

@@ -9,30 +9,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
-	"github.com/rangestore/rangestore/internal/storage/repair"
 )
-
-// The planner alternates between the drop and the adoption of a member whose volume has a tombstone.
-func TestKnownIssueDamagedMemberOfARetiredVolumeIsNeverDropped(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.openVolume(1, 2)
-	chunk := c.storeChunks(1, smallSize)[0]
-	c.restartNode(1, "")
-	c.restartNode(2, "")
-	c.flipShardBit(0, chunk, payloadDistance)
-	c.restartNode(0, c.nodes[0].directory)
-	c.releaseChunk(chunk)
-	require.NoError(t, c.PutVolume(t.Context(), &pb.Volume{Id: volumeID, Generation: 2, IsSealed: true, IsSwept: true}))
-
-	for range 3 {
-		dropErr := c.requestStaleMemberAction(0, pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE)
-		_, adoptionErr := repair.AdoptMember.Call(t.Context(), c.client, c.nodes[0].address, &pb.AdoptMemberRequest{Member: c.getMemberID(0)})
-		t.Logf("the drop returned %v, and the adoption %v", dropErr, adoptionErr)
-	}
-	_, err := c.getMemberInfo(0)
-	knownissue.RequireSymptom(t, err == nil && len(c.getRecord().Members) == 0, "a damaged member of a retired volume is neither dropped nor adopted")
-}
 
 // This is TestScanEndsTheUnreadRecordsOfAnUnreadableTrailer with the quarantine that a power loss begins, and two spare nodes.
 func TestKnownIssueUnreadableTrailerKeepsAQuarantinedVolumeDegraded(t *testing.T) {

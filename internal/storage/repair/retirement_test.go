@@ -50,3 +50,44 @@ func TestShardsOfARetiredVolumeAreAdoptedAndSwept(t *testing.T) {
 		})
 	}
 }
+
+// startWithRetiredMember returns a cluster in which only the first node has a member of a tombstone, with one chunk.
+func startWithRetiredMember(t *testing.T) (*cluster, *testChunk) {
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	chunk := c.storeChunks(1, smallSize)[0]
+	c.restartNode(1, "")
+	c.restartNode(2, "")
+	require.NoError(t, c.PutVolume(t.Context(), &pb.Volume{Id: volumeID, Generation: 2, IsSealed: true, IsSwept: true}))
+	return c, chunk
+}
+
+func TestDamagedMemberOfARetiredVolumeIsDroppedUnlessItsChunkIsReferenced(t *testing.T) {
+	t.Parallel()
+	c, chunk := startWithRetiredMember(t)
+	c.flipShardBit(0, chunk, payloadDistance)
+	c.restartNode(0, c.nodes[0].directory)
+	planner, _ := c.startPlanner(c)
+	c.waitForCause(planner, "is referenced")
+
+	c.releaseChunk(chunk)
+	require.NoError(t, c.requestStaleMemberAction(0, pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP))
+	_, err := c.getMemberInfo(0)
+	require.ErrorIs(t, err, object.NoSuchMember)
+}
+
+func TestUnreadableMemberOfARetiredVolumeIsDroppedOnlyIfNothingCanNeedIt(t *testing.T) {
+	t.Parallel()
+	c, chunk := startWithRetiredMember(t)
+	c.failHeaderReads(0, chunk)
+	require.ErrorContains(t, c.requestStaleMemberAction(0, pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP), "last copy of a chunk")
+	c.quarantineLastCopy(chunk)
+	require.ErrorContains(t, c.requestStaleMemberAction(0, pb.StaleMemberAction_STALE_MEMBER_ACTION_RELEASE), "end-quarantine")
+
+	c.runLocked(func() { c.isQuarantining = false })
+	c.startPlanner(c)
+	c.waitUntil("the member is dropped", func() bool {
+		_, err := c.getMemberInfo(0)
+		return errors.Is(err, object.NoSuchMember)
+	})
+}

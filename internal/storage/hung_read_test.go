@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/storage"
 	"github.com/rangestore/rangestore/internal/storage/storagetest"
 	"github.com/rangestore/rangestore/internal/volumefile"
@@ -28,7 +27,7 @@ func hangMemberFiles(t *testing.T, fileSystem *volumefile.MemoryFS, hungOperatio
 }
 
 // A repair lists every member on a working disk, and fails as a whole if one listing times out.
-func TestKnownIssueHungReadDoesNotFailItsDisk(t *testing.T) {
+func TestHungReadFailsItsDisk(t *testing.T) {
 	t.Parallel()
 	const stallTimeout = 3 * time.Second
 	fileSystem := volumefile.NewMemoryFS()
@@ -38,6 +37,5 @@ func TestKnownIssueHungReadDoesNotFailItsDisk(t *testing.T) {
 	hungCount := hangMemberFiles(t, fileSystem, volumefile.OperationRead)
 	go func() { _ = readShard(t, node, member, 1, 5000) }()
 	waitUntil(t, func() bool { return hungCount.Load() > 0 })
-	time.Sleep(stallTimeout + 3*time.Second)
-	knownissue.RequireSymptom(t, !node.Service.ListDisks()[0].IsFailed, "a disk with a hung read is never failed")
+	waitUntil(t, func() bool { return node.Service.ListDisks()[0].IsFailed })
 }
