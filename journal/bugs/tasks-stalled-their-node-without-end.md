@@ -14,6 +14,14 @@ heartbeat, and everything when it restarts.
 
 **Cost.** A node that was only cut off during repairs also returns with half its capacity. With 36 disks it has all again after five minutes.
 
+**On real processes.** Four storage nodes of that release had 25,000 members each, the metadata nodes ran the new one, and one storage node restarted. One run each, on 6 contended cores:
+
+| Build | Stalls | Result |
+|---|---|---|
+| Without the fix | 25 in 3 minutes | No progress: 25,934 volumes degraded |
+| Regaining one comparison per tick of 0.1 s | 16 in 3 minutes | 5,345 volumes degraded. I had expected that to suffice, but the node stalls from about 300 comparisons, which it regained within 25 s |
+| Regaining one per heartbeat | 3 | Healthy after 167 s |
+
 **Rejected.**
 
 - Halving the running load instead: one sweep at the time of a partition would leave a large node with the capacity of one disk.
