@@ -127,11 +127,12 @@ func (s *scheduler) projectDisks() (projections []projection, meanFill float64) 
 
 // measureGrowth reports whether the stored bytes have grown by more than maxGrowth, and notes added disks.
 func (s *scheduler) measureGrowth() (isGrowing bool) {
-	stored, diskCount := 0.0, 0
+	// The count includes absent disks that volume records name, because their return adds nothing.
+	stored, diskCount := 0.0, len(s.disks)
 	for _, n := range s.nodeList {
 		for _, d := range n.disks {
 			if d.isActive() {
-				stored, diskCount = stored+float64(max(0, d.report.StoredBytes-d.staleBytes)), diskCount+1
+				stored += float64(max(0, d.report.StoredBytes-d.staleBytes))
 			}
 		}
 	}

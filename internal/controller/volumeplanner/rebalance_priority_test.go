@@ -63,3 +63,24 @@ func TestRebalancingDoesNotDelayReencodingAndTheFourthCopy(t *testing.T) {
 		require.Len(t, s.getRecord(id).Members, 4)
 	})
 }
+
+func TestReturnOfANodeThatTheControllerHasNotSeenStartsNoMoves(t *testing.T) {
+	runSimulation(t, 4, 1, func(s *simulator) {
+		for index := range 40 {
+			s.addSealedVolume(1<<20, 0, 1, 2+index%2)
+		}
+		growing := s.addSealedVolume(1<<20, 0, 1, 2)
+		s.changeNode(3, func(n *simulatedNode) { n.isLive, n.isUnreportedInTerm = false, true })
+		s.startPlanner()
+		for second := range 30 {
+			s.changeNode(3, func(n *simulatedNode) { n.isLive = second >= 15 })
+			s.changeNode(0, func(n *simulatedNode) {
+				for _, d := range n.disks {
+					d.members[growing].StoredBytes += 1 << 20
+				}
+			})
+			advanceTime(time.Second)
+		}
+		require.Empty(t, s.takeRepairs())
+	})
+}
