@@ -7,12 +7,13 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"github.com/rangestore/rangestore/internal/auditlog"
@@ -62,8 +63,24 @@ func (f memberFlags) getMountGuard() mountpoint.Guard {
 	if f.StateDir != "" {
 		return mountpoint.Guard{StateDirectories: []string{f.StateDir}}
 	}
-	directories := append([]string{kong.ExpandPath("~/.local/state/rangestore")}, filepath.SplitList(os.Getenv("STATE_DIRECTORY"))...)
-	return mountpoint.Guard{StateDirectories: append(directories, fmt.Sprint("/var/tmp/rangestore-", os.Getuid()))}
+	const homeStatePath = ".local/state/rangestore"
+	homeDirectory := os.Getenv("HOME")
+	if current, err := user.Current(); err == nil {
+		homeDirectory = current.HomeDir
+	}
+	directories := slices.Concat([]string{filepath.Join(homeDirectory, homeStatePath)}, filepath.SplitList(os.Getenv("STATE_DIRECTORY")),
+		[]string{fmt.Sprint("/var/tmp/rangestore-", os.Getuid())})
+	directories = slices.DeleteFunc(directories, func(directory string) bool { return !filepath.IsAbs(directory) })
+	// Earlier releases used these paths below the working directory, after a failed lookup and for an empty home directory.
+	for _, former := range []string{filepath.Join("~", homeStatePath), homeStatePath} {
+		if info, err := os.Stat(former); err == nil && !slices.ContainsFunc(directories, func(directory string) bool {
+			other, err := os.Stat(directory)
+			return err == nil && os.SameFile(info, other)
+		}) {
+			directories = append(directories, former)
+		}
+	}
+	return mountpoint.Guard{StateDirectories: directories}
 }
 
 type gatewayFlags struct {
@@ -141,7 +158,8 @@ type storageCommand struct {
 func (c *storageCommand) Run(ctx context.Context) error {
 	c.closeTimeout = storageCloseTimeout
 	return c.runNode(ctx, c.memberFlags, c.BufferSize+c.CacheSize, c.getSpoolMemory(), func(options node.Options) (*node.Node, error) {
-		storageOptions := node.StorageOptions{Directories: c.DataDir, StateDirectories: c.getMountGuard().StateDirectories}
+		storageOptions := node.StorageOptions{Directories: c.DataDir}
+		storageOptions.StateDirectories, storageOptions.FallbackStateDirectories = options.MountGuard.ChooseStateDirectories(c.DataDir)
 		return node.StartStorage(options, storageOptions, c.getOptions(c.DataDir...))
 	})
 }

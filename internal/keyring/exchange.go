@@ -42,15 +42,25 @@ func (k *Keyring) receiveKey(offered *pb.WrappedKey) {
 
 // ExchangeKeys exchanges the newest wrapped keys with the nodes at addresses. It fails only if each of them has a different secret.
 func (k *Keyring) ExchangeKeys(ctx context.Context, addresses []string) error {
-	failures := k.callKeyExchanges(ctx, addresses)
+	failures := k.callKeyExchanges(ctx, addresses, k.receiveKey)
 	if slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, rpc.ErrDifferentSecret) }) {
 		return nil
 	}
 	return errors.Join(failures...)
 }
 
-// callKeyExchanges returns the error of the exchange with each address.
-func (k *Keyring) callKeyExchanges(ctx context.Context, addresses []string) []error {
+// FetchKey is ExchangeKeys for a node without a key, which also accepts one that was never rewrapped. The caller ensures that the
+// nodes at addresses belong to its cluster.
+func (k *Keyring) FetchKey(ctx context.Context, addresses []string) {
+	k.callKeyExchanges(ctx, addresses, func(offered *pb.WrappedKey) {
+		if len(offered.GetContent()) > 0 {
+			_ = k.CheckKey(offered.Content) // Another node may have a usable one.
+		}
+	})
+}
+
+// callKeyExchanges returns the error of the exchange with each address. receiveKey gets each response, or nil.
+func (k *Keyring) callKeyExchanges(ctx context.Context, addresses []string, receiveKey func(*pb.WrappedKey)) []error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	failures := make([]error, len(addresses))
@@ -59,7 +69,7 @@ func (k *Keyring) callKeyExchanges(ctx context.Context, addresses []string) []er
 		calls.Go(func() {
 			var response *pb.WrappedKey
 			response, failures[index] = exchangeKeys.Call(ctx, k.options.Client, address, &pb.WrappedKey{Content: k.GetWrappedKey()})
-			k.receiveKey(response)
+			receiveKey(response)
 		})
 	}
 	calls.Wait()
@@ -75,7 +85,7 @@ func (k *Keyring) IsUnfinishedRotation(wrapped []byte) bool {
 // RevertRotation returns a successor of wrapped, an unfinished rotation, under the secret in use. It fails if a node at
 // addresses has a different secret, because that node may have retired this one.
 func (k *Keyring) RevertRotation(ctx context.Context, wrapped []byte, addresses []string) ([]byte, error) {
-	for _, err := range k.callKeyExchanges(ctx, addresses) {
+	for _, err := range k.callKeyExchanges(ctx, addresses, k.receiveKey) {
 		if errors.Is(err, rpc.ErrDifferentSecret) {
 			return nil, fmt.Errorf("the cluster secret was rotated, and this node lacks the new one: %w", err)
 		}

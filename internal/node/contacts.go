@@ -76,8 +76,12 @@ func (n *Node) listStorageNodes() []*pb.NamedAddress { return n.getLastContacts(
 func (n *Node) describeNode() *pb.NodeDescription {
 	contacts := n.getLastContacts()
 	registered := slices.Concat(contacts.GetMetadataAddresses(), contacts.GetDeadMetadataAddresses())
+	clusterID := n.credentials.GetClusterID()
+	if store := n.witnessStore.Load(); store != nil && store.LacksClusterDisks() {
+		clusterID = 0 // A recovery must not count on the node's part of the archive.
+	}
 	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address,
-		ClusterId: n.credentials.GetClusterID(), HasController: n.member.IsReady(), RegisteredMetadataAddresses: registered,
+		ClusterId: clusterID, HasController: n.member.IsReady(), RegisteredMetadataAddresses: registered,
 		IsDecommissioned:  slices.Contains(contacts.GetDecommissionedMetadataAddresses(), n.address),
 		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()), registered),
 		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/admin/verify"
 	"github.com/rangestore/rangestore/internal/membership"
@@ -16,8 +18,8 @@ import (
 type StorageOptions struct {
 	// Directories has one entry per disk.
 	Directories []string
-	// StateDirectories are the candidates for the witness state; see witnessstore.Options.
-	StateDirectories []string
+	// StateDirectories and FallbackStateDirectories are the candidates for the witness state; see witnessstore.Options.
+	StateDirectories, FallbackStateDirectories []string
 	// FS is nil for the operating system's file system.
 	FS volumefile.FS
 }
@@ -36,6 +38,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 		return err
 	}
 	var service *storage.Service
+	peers := &witnessPeers{node: n}
 	checkDisks := func(registered []*pb.DiskReport) error {
 		err := service.CheckRegisteredMounts(registered)
 		if err != nil {
@@ -54,13 +57,18 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 				store.DescribeWitness(report)
 			}
 		},
-		func(id uint64) error { return service.SetClusterID(id) })
+		func(id uint64) error {
+			if !peers.claimCluster(id) {
+				return fmt.Errorf("the node has loaded the witness state of another cluster than %016x; correct --join, or restart it", id)
+			}
+			return service.SetClusterID(id)
+		})
 	service, err := storage.Open(storage.Options{Directories: options.Directories, FS: options.FS, Address: n.address, Server: n.server,
 		MountGuard: n.options.MountGuard, BootID: n.bootID, Clock: n.options.Clock, GetSettings: n.member.GetSettings, Logger: n.options.Logger,
 
 		IsDiskSlow: n.slowNodes.HasSlowDisk, Meter: n.meter, Admission: n.admission,
 		BeforeMigration: n.approveDiskMigration,
-		IsDiskRebuilt:   n.isDiskRebuilt, StateDirectories: options.StateDirectories,
+		IsDiskRebuilt:   n.isDiskRebuilt, StateDirectories: slices.Concat(options.StateDirectories, options.FallbackStateDirectories),
 		CheckClusterKey: func(directory string, wrapped []byte) error {
 			return n.checkStoredKey(wrapped, options.getContactsFile(directory))
 		}})
@@ -78,6 +86,7 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	})
 	n.startWorker(service.Run)
 	witnessStore := witnessstore.New(witnessstore.Options{Server: n.server, FS: options.FS, Directories: options.StateDirectories,
+		FallbackDirectories: options.FallbackStateDirectories, Peers: peers,
 		Address: n.address, Disks: service, GetKey: n.keyring.GetKey, ReloadKey: service.ReloadClusterKey, GetContacts: n.getLastContacts,
 		GetClusterVersion: n.member.GetClusterVersion, GetTierLease: n.member.GetTierLease, Logger: n.options.Logger})
 	n.witnessStore.Store(witnessStore)

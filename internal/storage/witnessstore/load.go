@@ -2,20 +2,17 @@ package witnessstore
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/diskerror"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
+	"github.com/rangestore/rangestore/internal/witness"
 )
 
 const (
@@ -30,12 +27,12 @@ func (s *Store) loadState(ctx context.Context) *stateFiles {
 		// A failed disk may belong to the cluster.
 		s.isUnreadable.Store(slices.ContainsFunc(s.options.Disks.ListDisks(), (*pb.DiskReport).GetIsFailed))
 		markStarted()
-		if clock.WaitForDuration(ctx, joinPollInterval) != nil {
+		if !s.adoptPeerCluster() && clock.WaitForDuration(ctx, joinPollInterval) != nil {
 			return nil
 		}
 	}
 	for hasLogged := false; ; hasLogged = true {
-		files, err := s.readState()
+		files, err := s.readState(ctx)
 		if err == nil {
 			err = s.copies.mergeAtStart(ctx, files.isIntact)
 		}
@@ -53,25 +50,43 @@ func (s *Store) loadState(ctx context.Context) *stateFiles {
 	}
 }
 
+// adoptPeerCluster lets a node whose data disks are all new or failed answer with its state, for which the controller may be
+// waiting. The directories may also have states of former clusters at this address, so the other nodes have to name the cluster.
+// Before the first witness set, a witness counts only with its disks.
+func (s *Store) adoptPeerCluster() bool {
+	clusterID := s.options.Peers.GetClusterID()
+	hasWitnessSet := func(path string) bool {
+		frames, _ := readFrames(s.options.FS, path)
+		return len(frames) > 0 && frames[0].State.GetStamp().GetSet() != nil
+	}
+	if clusterID == 0 || !slices.ContainsFunc(s.listStatePaths(clusterID, s.options.Directories, s.options.FallbackDirectories), hasWitnessSet) ||
+		!s.options.Peers.RestrictToCluster(clusterID) {
+		return false
+	}
+	s.adoptedClusterID.Store(clusterID)
+	return true
+}
+
 // readState merges what the files hold. It fails only if their content may still be intact.
-func (s *Store) readState() (*stateFiles, error) {
-	addressHash := sha256.Sum256([]byte(s.options.Address))
-	name := fmt.Sprintf("witness-%016x-%x", s.options.Disks.GetClusterID(), addressHash[:8])
+func (s *Store) readState(ctx context.Context) (*stateFiles, error) {
 	files := &stateFiles{id: object.NewRandomID()}
 	refusal := errors.New("no state-dir is accessible")
-	for _, directory := range s.options.Directories {
-		path := filepath.Join(directory, name)
+	for _, path := range s.listStatePaths(s.getClusterID(), s.options.Directories, s.options.FallbackDirectories) {
 		stateFrames, err := readFrames(s.options.FS, path)
 		switch {
-		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
+		case isMissing(err):
 			files.paths = append(files.paths, path)
 		case diskerror.ClassifyError(err) == diskerror.Refused:
 			refusal = errors.Join(refusal, err) // The directory may be another user's.
 		case err != nil && !diskerror.IsDamage(err):
 			return nil, err
 		default:
+			candidates := append(files.paths, path)
 			files.paths = []string{path}
-			return files, s.mergeStateFiles(files, stateFrames)
+			if err = s.mergeStateFiles(ctx, files, stateFrames); !files.isIntact && !s.isPreferredPath(path) {
+				files.paths = candidates // The damage may be that of a failed data disk.
+			}
+			return files, err
 		}
 	}
 	if len(files.paths) == 0 {
@@ -82,13 +97,20 @@ func (s *Store) readState() (*stateFiles, error) {
 
 // mergeStateFiles gives files the stored ID, unless a boot, a fence or the set is lost, or the marks file is missing.
 // Its unreadable blocks are skipped like damaged ones.
-func (s *Store) mergeStateFiles(files *stateFiles, stateFrames []*pb.WitnessFrame) error {
+func (s *Store) mergeStateFiles(ctx context.Context, files *stateFiles, stateFrames []*pb.WitnessFrame) error {
 	markFrames, marksErr := readFrames(s.options.FS, files.paths[0]+marksSuffix)
 	if marksErr != nil && !diskerror.IsDamage(marksErr) {
 		return marksErr
 	}
-	if err := s.loadKey(slices.Concat(stateFrames, markFrames)); err != nil {
-		return err
+	frames := slices.Concat(stateFrames, markFrames)
+	keyErr := s.loadKey(frames)
+	if len(stateFrames) > 0 && hasSealedMarks(frames) {
+		if s.fetchKey(ctx, stateFrames[0].State.GetStamp().GetSet()); s.LacksClusterDisks() {
+			keyErr = errNoKey
+		}
+	}
+	if keyErr != nil && s.options.GetKey() == nil {
+		return keyErr
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -113,7 +135,7 @@ func (s *Store) mergeStateFiles(files *stateFiles, stateFrames []*pb.WitnessFram
 
 // loadKey fails if frames need the cluster key, and a disk that may hold it cannot be read.
 func (s *Store) loadKey(frames []*pb.WitnessFrame) (err error) {
-	if !slices.ContainsFunc(frames, func(frame *pb.WitnessFrame) bool { return len(frame.SealedMarks) > 0 }) {
+	if !hasSealedMarks(frames) {
 		return nil
 	}
 	for _, disk := range s.options.Disks.ListDisks() {
@@ -125,4 +147,15 @@ func (s *Store) loadKey(frames []*pb.WitnessFrame) (err error) {
 		return nil
 	}
 	return err
+}
+
+func hasSealedMarks(frames []*pb.WitnessFrame) bool {
+	return slices.ContainsFunc(frames, func(frame *pb.WitnessFrame) bool { return len(frame.SealedMarks) > 0 })
+}
+
+// fetchKey asks the metadata nodes and the members of set, which may be nil, for the cluster key unless the node has it.
+func (s *Store) fetchKey(ctx context.Context, set *pb.WitnessSet) {
+	if s.options.GetKey() == nil {
+		s.options.Peers.FetchKey(ctx, witness.NewQuorum(set).ListAllAddresses())
+	}
 }

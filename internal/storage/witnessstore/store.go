@@ -52,6 +52,16 @@ type Disks interface {
 	GetHighestVolumeID() uint64
 }
 
+// Peers is what a node learns from the other nodes without a controller.
+type Peers interface {
+	// GetClusterID returns the cluster that they name, or 0.
+	GetClusterID() uint64
+	// RestrictToCluster makes the node refuse the nodes of every other cluster. It reports false if the node belongs to another.
+	RestrictToCluster(clusterID uint64) bool
+	// FetchKey asks the metadata nodes and those at addresses for the key that Options.GetKey returns.
+	FetchKey(ctx context.Context, addresses []string)
+}
+
 // Options are the dependencies of a Store.
 type Options struct {
 	Server *rpc.Server
@@ -59,9 +69,12 @@ type Options struct {
 	FS volumefile.FS
 	// The state is in the first of Directories that has it, or else in the first that is writable. Nodes may share them.
 	Directories []string
+	// FallbackDirectories follow Directories, to which the state moves from cluster version 6.
+	FallbackDirectories []string
 	// Address is the advertised one.
 	Address string
 	Disks   Disks
+	Peers   Peers
 	// GetKey returns the cluster key, or nil. If a disk holds the key, it does so before Run.
 	GetKey func() *clusterkey.Key
 	// ReloadKey reads the key in the directory of a disk again for GetKey, and fails if that read does.
@@ -81,6 +94,10 @@ type Store struct {
 	// started is closed after the first attempt to read the state.
 	started      chan struct{}
 	isUnreadable atomic.Bool
+	// adoptedClusterID is set if the state was found without the disks.
+	adoptedClusterID atomic.Uint64
+	// isInPreferredDirectory is set once the state is durable in one of Options.Directories.
+	isInPreferredDirectory atomic.Bool
 	// fences are those of the table, without those that only marks imply.
 	fences                     atomic.Pointer[witness.FenceSet]
 	stateChanged, marksChanged wakeup.Signal
@@ -131,6 +148,7 @@ func (s *Store) Run(ctx context.Context) {
 		if files := s.loadState(ctx); files != nil {
 			var workers sync.WaitGroup
 			workers.Go(func() { s.copies.runUpdates(ctx, writeContext) })
+			workers.Go(func() { s.removeFormerCopies(ctx) })
 			s.runWrites(ctx, writeContext, files)
 			workers.Wait()
 		}
@@ -149,6 +167,16 @@ func (s *Store) DescribeWitness(report *pb.NodeReport) {
 	isHung := !s.writeStart.IsZero() && time.Since(s.writeStart) > diskTimeout
 	report.WitnessId, report.IsWitnessUnavailable = s.table.ID, s.isUnreadable.Load() || s.hasWriteFailed || isHung
 }
+
+// GetWitnessSet returns the newest set that the witness knows, which is immutable, or nil.
+func (s *Store) GetWitnessSet() *pb.WitnessSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.GetSet()
+}
+
+// LacksClusterDisks reports whether no data disk names a cluster. The witness may still have found its state.
+func (s *Store) LacksClusterDisks() bool { return s.options.Disks.GetClusterID() == 0 }
 
 // CheckAnswer fails if the node has fenced the range of key with that generation. The node's gateway may still have a lease of that range's tier.
 func (s *Store) CheckAnswer(key keys.RangeKey, generation uint64) error {
@@ -212,7 +240,11 @@ func (s *Store) waitForSync(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) hasJoined() bool { return s.options.Disks.GetClusterID() != 0 }
+func (s *Store) getClusterID() uint64 {
+	return cmp.Or(s.options.Disks.GetClusterID(), s.adoptedClusterID.Load())
+}
+
+func (s *Store) hasJoined() bool { return s.getClusterID() != 0 }
 
 func (s *Store) grantLease(ctx context.Context, request *pb.TierLeaseRequest) (*pb.TierLease, error) {
 	if err := s.waitForLoad(ctx); err != nil {
@@ -317,10 +349,10 @@ func (s *Store) storeFences(ctx context.Context, request *pb.FenceRequest) (*pb.
 	if err := s.waitForLoad(ctx); err != nil {
 		return nil, err
 	}
-	if clusterID := s.options.Disks.GetClusterID(); clusterID == 0 || (len(request.Fences) > 0 || request.Dates != nil) && clusterID != request.ClusterId {
+	if clusterID := s.getClusterID(); clusterID == 0 || (len(request.Fences) > 0 || request.Dates != nil) && clusterID != request.ClusterId {
 		return nil, object.NewError(object.Conflict, "the node's disks have the cluster ID %016x, expected %016x", clusterID, request.ClusterId)
 	}
-	if s.options.GetKey() == nil {
+	if s.fetchKey(ctx, s.GetWitnessSet()); s.options.GetKey() == nil {
 		return nil, errNoKey
 	}
 	// The caller enforces the rules of a recovery, such as the wait for the lease.

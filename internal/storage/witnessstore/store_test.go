@@ -30,10 +30,12 @@ const stateDirectory = "/state"
 const replacementDiskID = 100
 
 type testNode struct {
-	t           *testing.T
-	fileSystem  *volumefile.MemoryFS
-	directories []string
-	clusterID   atomic.Uint64
+	t                   *testing.T
+	fileSystem          *volumefile.MemoryFS
+	directories         []string
+	fallbackDirectories []string
+	peers               testPeers
+	clusterID           atomic.Uint64
 	// diskMask has one character for each disk: x if it has failed, and r if a replacement with replacementDiskID is at its path.
 	diskMask atomic.Value
 	key      atomic.Pointer[clusterkey.Key]
@@ -77,6 +79,7 @@ func getDiskPath(index int) string { return "/disk-" + string(rune('0'+index)) }
 // runBoot runs a Store in simulated time, and stops it cleanly. test begins once the Store is idle.
 func (n *testNode) runBoot(test func(*testing.T, *Store)) {
 	options := Options{Server: rpctest.Start(n.t, "", nil).Server, FS: n.fileSystem, Directories: n.directories, Address: "storage:1",
+		FallbackDirectories: n.fallbackDirectories, Peers: &n.peers,
 		Disks: n, GetKey: n.key.Load, ReloadKey: func(string) error { return n.reloadKey() }, GetTierLease: n.lease.Load,
 		GetClusterVersion: func() clusterversion.Version { return n.version }, GetContacts: func() *pb.Contacts { return n.contacts },
 		Logger: slog.New(slog.DiscardHandler)}

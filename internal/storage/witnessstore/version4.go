@@ -97,11 +97,7 @@ func (c *diskCopies) hasFences(file *diskFile) bool {
 	})
 }
 
-func (s *Store) hasWitnessSet() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.table.GetSet() != nil
-}
+func (s *Store) hasWitnessSet() bool { return s.GetWitnessSet() != nil }
 
 // diskRead is the content of one disk.
 type diskRead struct {

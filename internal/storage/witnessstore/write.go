@@ -34,6 +34,7 @@ type stateFiles struct {
 	stateFrame *pb.WitnessFrame
 	// hasKey is false if the files omit the marks that name objects.
 	hasKey, hasUnsyncedMarks bool
+	hasPlannedMove           bool
 }
 
 // runWrites returns after a last sync once ctx has ended. writeContext ends when Run abandons it.
@@ -53,6 +54,7 @@ func (s *Store) runWrites(ctx, writeContext context.Context, files *stateFiles) 
 				s.options.Logger.Warn("the witness state was removed or damaged, and is written again", "path", files.paths[0])
 				files.closeMarks()
 			}
+			s.planMove(files)
 			s.writeFiles(writeContext, files, true)
 		case <-marksChanged:
 			marksChanged, pauseEnded = nil, time.After(writeInterval)
@@ -78,11 +80,16 @@ func (s *Store) writeFiles(ctx context.Context, files *stateFiles, syncsMarks bo
 	write := s.takePendingWrite(files)
 	var err error
 	for _, path := range files.paths {
-		if err = s.writeToPath(ctx, files, path, write, syncsMarks); err == nil {
+		// A state file may exist after an error too, and would hide a later candidate from the next start.
+		if err = s.writeToPath(ctx, files, path, write, syncsMarks); files.marks != nil {
 			files.paths = []string{path}
 			break
 		}
+	}
+	if err != nil {
 		files.closeMarks()
+	} else if write.stateFrame != nil && s.isPreferredPath(files.paths[0]) {
+		s.isInPreferredDirectory.Store(true)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -100,7 +107,7 @@ func (s *Store) writeFiles(ctx context.Context, files *stateFiles, syncsMarks bo
 }
 
 func (s *Store) takePendingWrite(files *stateFiles) pendingWrite {
-	key, clusterID := s.options.GetKey(), s.options.Disks.GetClusterID()
+	key, clusterID := s.options.GetKey(), s.getClusterID()
 	isOutdated := files.marks == nil || key != nil && !files.hasKey
 	files.hasKey = key != nil
 	s.mutex.Lock()
@@ -145,7 +152,7 @@ func (s *Store) writeToPath(ctx context.Context, files *stateFiles, path string,
 
 func (s *Store) encodeMarks(marks []*pb.Mark) (frames []*pb.WitnessFrame) {
 	for batch := range slices.Chunk(marks, maxFrameMarkCount) {
-		frames = append(frames, sealMarks(s.options.Disks.GetClusterID(), batch, s.options.GetKey()))
+		frames = append(frames, sealMarks(s.getClusterID(), batch, s.options.GetKey()))
 	}
 	return frames
 }
