@@ -76,6 +76,10 @@ func (n *Node) listStorageNodes() []*pb.NamedAddress { return n.getLastContacts(
 func (n *Node) describeNode() *pb.NodeDescription {
 	contacts := n.getLastContacts()
 	registered := slices.Concat(contacts.GetMetadataAddresses(), contacts.GetDeadMetadataAddresses())
+	addresses := slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()), registered)
+	registered = slices.DeleteFunc(registered, func(address string) bool {
+		return slices.Contains(contacts.GetDecommissionedMetadataAddresses(), address)
+	})
 	clusterID := n.credentials.GetClusterID()
 	if store := n.witnessStore.Load(); store != nil && store.LacksClusterDisks() {
 		clusterID = 0 // A recovery must not count on the node's part of the archive.
@@ -83,7 +87,7 @@ func (n *Node) describeNode() *pb.NodeDescription {
 	return &pb.NodeDescription{Name: n.options.Name, Role: n.role, Address: n.address,
 		ClusterId: clusterID, HasController: n.member.IsReady(), RegisteredMetadataAddresses: registered,
 		IsDecommissioned:  slices.Contains(contacts.GetDecommissionedMetadataAddresses(), n.address),
-		MetadataAddresses: slices.Concat(n.options.JoinAddresses, metadataclient.ListAddresses(n.metadata.GetContacts()), registered),
+		MetadataAddresses: addresses,
 		StorageNodes:      slices.Concat(n.listStorageNodes(), n.heartbeats.ListNodes())}
 }
 

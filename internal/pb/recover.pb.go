@@ -36,7 +36,7 @@ type NodeDescription struct {
 	MetadataAddresses []string `protobuf:"bytes,7,rep,name=metadata_addresses,json=metadataAddresses,proto3" json:"metadata_addresses,omitempty"`
 	// The registered storage nodes, and those that have recently looked for the controller here.
 	StorageNodes []*NamedAddress `protobuf:"bytes,8,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
-	// According to the last controller that the node has reached, without the decommissioned nodes that were dead.
+	// According to the last controller that the node has reached, without the decommissioned nodes. Earlier releases include the live ones.
 	RegisteredMetadataAddresses []string `protobuf:"bytes,9,rep,name=registered_metadata_addresses,json=registeredMetadataAddresses,proto3" json:"registered_metadata_addresses,omitempty"`
 	// According to the same controller, this is a decommissioned metadata node. Set from cluster version 4.
 	IsDecommissioned bool `protobuf:"varint,10,opt,name=is_decommissioned,json=isDecommissioned,proto3" json:"is_decommissioned,omitempty"`

@@ -151,6 +151,28 @@ func (r *coordinator) omitFormerStorageNodes() {
 	})
 }
 
+// omitFormerMetadataNodes removes the absent metadata nodes that are neither among seedAddresses nor registered according to any
+// node. Such an address is left in a node's --join from before a decommission. A survey adds it again if a range names it.
+func (s nodeSet) omitFormerMetadataNodes(seedAddresses []string) nodeSet {
+	if !slices.ContainsFunc(s.selectStorageWithData(), foundNode.hasMetadataList) {
+		return s
+	}
+	isCurrent := map[string]bool{}
+	for _, address := range seedAddresses {
+		isCurrent[address] = true
+	}
+	for _, node := range s {
+		for _, address := range node.RegisteredMetadataAddresses {
+			isCurrent[address] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s), func(node foundNode) bool {
+		return node.Role == pb.NodeRole_NODE_ROLE_METADATA && node.isAbsent() && !isCurrent[node.Address]
+	})
+}
+
+func (n foundNode) hasMetadataList() bool { return len(n.RegisteredMetadataAddresses) > 0 }
+
 func (n foundNode) hasStorageList() bool { return len(n.StorageNodes) > 0 }
 
 func (n foundNode) isAbsent() bool { return n.err != nil }

@@ -182,9 +182,11 @@ func (r *coordinator) surveyCluster(ctx context.Context) error {
 }
 
 func (r *coordinator) surveyKnownNodes(ctx context.Context) (err error) {
-	if r.nodes, err = r.discoverCluster(ctx, slices.Concat(r.JoinAddresses, r.learnedAddresses)); err != nil {
+	seedAddresses := slices.Concat(r.JoinAddresses, r.learnedAddresses)
+	if r.nodes, err = r.discoverCluster(ctx, seedAddresses); err != nil {
 		return err
 	}
+	r.nodes = r.nodes.omitFormerMetadataNodes(seedAddresses)
 	r.readMarks(ctx)
 	r.tier = tierSurvey{stores: map[string]*pb.StoreInventory{}, marks: &r.marks}
 	type answer struct {

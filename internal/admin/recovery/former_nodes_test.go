@@ -2,24 +2,22 @@ package recovery
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/admin"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/metadata/rebuild"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc/rpctest"
 )
 
 // All metadata nodes are erased. A storage node describes its --join addresses together with the registered ones.
-func TestKnownIssueRecoveryWaitsForADecommissionedJoinNode(t *testing.T) {
-	checkAbsentNodes := func(formerAddresses ...string) error {
+func TestRecoveryWaitsOnlyForRegisteredMetadataNodes(t *testing.T) {
+	checkAbsentNodes := func(isAbsentRegistered, hasRegisteredList bool) error {
+		absent := []string{rpctest.Start(t, "", nil).Address} // That endpoint serves no method.
 		var registered []string
 		for storeID := range uint64(3) {
 			endpoint := rpctest.Start(t, "", nil)
@@ -33,15 +31,21 @@ func TestKnownIssueRecoveryWaitsForADecommissionedJoinNode(t *testing.T) {
 		}
 		storage := rpctest.Start(t, "", nil)
 		RegisterDescription(storage.Server, func() *pb.NodeDescription {
-			return &pb.NodeDescription{Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: storage.Address, ClusterId: 1,
-				RegisteredMetadataAddresses: registered, MetadataAddresses: slices.Concat(formerAddresses, registered)}
+			description := &pb.NodeDescription{Role: pb.NodeRole_NODE_ROLE_STORAGE, Address: storage.Address, ClusterId: 1,
+				MetadataAddresses: slices.Concat(absent, registered)}
+			if isAbsentRegistered {
+				description.RegisteredMetadataAddresses = description.MetadataAddresses
+			} else if hasRegisteredList {
+				description.RegisteredMetadataAddresses = registered
+			}
+			return description
 		})
 		client := &admin.Client{Transport: storage.Client, JoinAddresses: append([]string{storage.Address}, registered...)}
 		r := &coordinator{Client: client, startedAt: time.Now(), wasEmpty: map[string]bool{}, hasSentMarks: map[string]bool{}}
 		require.NoError(t, r.surveyCluster(t.Context()))
 		return r.checkAbsentMetadataNodes(t.Context())
 	}
-	require.NoError(t, checkAbsentNodes())
-	err := checkAbsentNodes(rpctest.Start(t, "", nil).Address) // That endpoint serves no method.
-	knownissue.RequireSymptom(t, strings.Contains(fmt.Sprint(err), "--skip-absent-nodes"), "a recovery waits for a decommissioned metadata node")
+	require.NoError(t, checkAbsentNodes(false, true))
+	require.ErrorContains(t, checkAbsentNodes(true, true), "--skip-absent-nodes")
+	require.ErrorContains(t, checkAbsentNodes(false, false), "--skip-absent-nodes")
 }
