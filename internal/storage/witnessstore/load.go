@@ -81,7 +81,7 @@ func (s *Store) readState(ctx context.Context) (*stateFiles, error) {
 		case err != nil && !diskerror.IsDamage(err):
 			return nil, err
 		default:
-			candidates := append(files.paths, path)
+			candidates := slices.Concat(files.paths, []string{path})
 			files.paths = []string{path}
 			if err = s.mergeStateFiles(ctx, files, stateFrames); !files.isIntact && !s.isPreferredPath(path) {
 				files.paths = candidates // The damage may be that of a failed data disk.
