@@ -254,10 +254,16 @@ func (r *reader) getChunkState(request *pb.CheckChunks, chunk *pb.ChunkReference
 	case reencodingUptime != 0 && reencodingUptime >= r.state.FloorUptimeUs,
 		r.hasRecord(keys.ColumnGarbage, chunk.Owner.RangeKey, makeMovedChunkID(chunk, request.VolumeId)):
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
-	case reencodingUptime != 0 && r.isQuarantined(request.VolumeId, reencodingUptime):
+	// A lost move matters only while its part exists. The write's own start decides whether its commit may be lost too.
+	case reencodingUptime != 0 && r.isQuarantined(request.VolumeId, reencodingUptime) && r.hasPartOfWrite(chunk):
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
 	}
 	return state
+}
+
+func (r *reader) hasPartOfWrite(chunk *pb.ChunkReference) bool {
+	part, found := r.openParts(chunk.Owner.RangeKey, identifier(chunk.Owner.ContentId)).getPart(chunk.Owner.PartNumber)
+	return found && part.writeID == object.WriteID(chunk.WriteId)
 }
 
 // getWriteState is getChunkState without regard to MoveChunk.
