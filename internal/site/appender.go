@@ -3,12 +3,12 @@ package site
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/object"
-	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -21,6 +21,9 @@ const (
 	// feedReadInterval is how often a scan is interrupted for the feed.
 	feedReadInterval = time.Second
 )
+
+// changeGate checks what the gate of the commands cannot see, because a page has its changes as bytes.
+var changeGate = clusterversion.NewGate(&pb.Change{})
 
 // appender adds the source's changes and scan pages to the inbox.
 type appender struct {
@@ -130,7 +133,9 @@ func (a *appender) appendPages(ctx context.Context, cursor *pb.PullCursor, pages
 	}
 	for _, appended := range pages {
 		for _, change := range appended.Changes {
-			if err := objectstate.ChangeSchema.CheckMessage(change); err != nil {
+			if err := changeGate.CheckMessage(change, a.Replica.ClusterVersion); errors.Is(err, clusterversion.ErrNotFinalized) {
+				return object.NewError(object.NotImplemented, "%v at the secondary", err)
+			} else if err != nil {
 				return object.NewError(object.NotImplemented, "the source runs a newer release; upgrade this site: %v", err)
 			}
 		}
