@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"slices"
+	"strconv"
 
 	"github.com/rangestore/rangestore/internal/checksum"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -21,8 +22,10 @@ var ChangeSchema = clusterversion.NewSchema(&pb.Change{})
 // maxIncomingDateUs is the start of the year 10000.
 const maxIncomingDateUs = 253402300800 * microsecondsPerSecond
 
-// MaxOmittedVersionCount bounds pb.OmittedVersions.
-const MaxOmittedVersionCount = 1000
+// DigestOmittedVersion returns the entry of a version in pb.OmittedVersions.
+func DigestOmittedVersion(objectKey []byte, sequence uint64) uint64 {
+	return object.DigestVersionName(objectKey, strconv.FormatUint(sequence, 16))
+}
 
 type incomingChange struct {
 	*pb.Change
@@ -146,9 +149,12 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 // hasLostCopy reports whether change adds a version whose content was fetched, but is not here.
 func (t *transaction) hasLostCopy(change incomingChange, omitted *pb.OmittedVersions) bool {
 	id := change.Version.GetId()
-	return object.HasContent(change.Change) && !t.getCopy(change.rangeKey, makeLinkSuffix(id.GetSequence(), id.GetTag())).GetIsSealed() &&
-		t.getVersion(change.rangeKey, id.GetSequence()) == nil &&
-		len(omitted.Sequences) < MaxOmittedVersionCount && !slices.Contains(omitted.Sequences, id.GetSequence())
+	if !object.HasContent(change.Change) || t.getCopy(change.rangeKey, makeLinkSuffix(id.GetSequence(), id.GetTag())).GetIsSealed() ||
+		t.getVersion(change.rangeKey, id.GetSequence()) != nil {
+		return false
+	}
+	_, isOmitted := slices.BinarySearch(omitted.Digests, DigestOmittedVersion(change.Key, id.GetSequence()))
+	return !isOmitted
 }
 
 func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (isDiverged bool) {

@@ -57,6 +57,8 @@ func (t *transaction) changeInbox(link *pb.Link, command *pb.LinkCommand) (*pb.L
 		skipVersion(control, operation.SkipVersion)
 	case *pb.LinkCommand_RecordSkips:
 		err = t.recordSkips(control, operation.RecordSkips)
+	case *pb.LinkCommand_RecordOmissions:
+		err = t.recordOmissions(control, operation.RecordOmissions)
 	default:
 		err = object.NewError(object.NotImplemented, "link command has no operation")
 	}
@@ -98,6 +100,16 @@ func (t *transaction) resetInbox(control *pb.LinkControl, request *pb.ResetInbox
 	if t.finishPages(control); request.KeptPassNumber != 0 {
 		t.dropOtherSkips(request.KeptPassNumber)
 	}
+	return nil
+}
+
+func (t *transaction) recordOmissions(control *pb.LinkControl, request *pb.RecordOmissions) error {
+	page := t.readPageAfter(t.key, request.GetPage()-1)
+	if request.GetPage() <= control.ReleasedPage || page.GetNumber() != request.Page {
+		return makeInboxConflict(control)
+	}
+	page.OmittedVersions = request.OmittedVersions
+	t.setMessage(keys.ColumnInbox, t.key, makePageSuffix(page.Number), page)
 	return nil
 }
 

@@ -677,7 +677,7 @@ func (x *VersionKey) GetForeignId() []byte {
 	return nil
 }
 
-// InboxPage is an immutable run of changes.
+// InboxPage is a run of changes. Only omitted_versions can change, until the page is released.
 type InboxPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by the range.
@@ -685,9 +685,11 @@ type InboxPage struct {
 	// Opaque.
 	Header []byte `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// Each is an encoded Change.
-	Changes       [][]byte `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes [][]byte `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// From cluster version 6.
+	OmittedVersions *OmittedVersions `protobuf:"bytes,810,opt,name=omitted_versions,json=omittedVersions,proto3" json:"omitted_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InboxPage) Reset() {
@@ -737,6 +739,13 @@ func (x *InboxPage) GetHeader() []byte {
 func (x *InboxPage) GetChanges() [][]byte {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *InboxPage) GetOmittedVersions() *OmittedVersions {
+	if x != nil {
+		return x.OmittedVersions
 	}
 	return nil
 }
@@ -1006,6 +1015,7 @@ type LinkCommand struct {
 	//	*LinkCommand_OpenPrefetch
 	//	*LinkCommand_MergeRereads
 	//	*LinkCommand_RecordSkips
+	//	*LinkCommand_RecordOmissions
 	Operation     isLinkCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1165,6 +1175,15 @@ func (x *LinkCommand) GetRecordSkips() *RecordSkips {
 	return nil
 }
 
+func (x *LinkCommand) GetRecordOmissions() *RecordOmissions {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkCommand_RecordOmissions); ok {
+			return x.RecordOmissions
+		}
+	}
+	return nil
+}
+
 type isLinkCommand_Operation interface {
 	isLinkCommand_Operation()
 }
@@ -1226,6 +1245,11 @@ type LinkCommand_RecordSkips struct {
 	RecordSkips *RecordSkips `protobuf:"bytes,773,opt,name=record_skips,json=recordSkips,proto3,oneof"`
 }
 
+type LinkCommand_RecordOmissions struct {
+	// Likewise. From cluster version 6.
+	RecordOmissions *RecordOmissions `protobuf:"bytes,810,opt,name=record_omissions,json=recordOmissions,proto3,oneof"`
+}
+
 func (*LinkCommand_AppendPages) isLinkCommand_Operation() {}
 
 func (*LinkCommand_ResetInbox) isLinkCommand_Operation() {}
@@ -1251,6 +1275,8 @@ func (*LinkCommand_OpenPrefetch) isLinkCommand_Operation() {}
 func (*LinkCommand_MergeRereads) isLinkCommand_Operation() {}
 
 func (*LinkCommand_RecordSkips) isLinkCommand_Operation() {}
+
+func (*LinkCommand_RecordOmissions) isLinkCommand_Operation() {}
 
 // AppendPages fails with Conflict unless the inbox ends at last_page.
 type AppendPages struct {
@@ -1534,12 +1560,12 @@ func (x *PageSlice) GetOmittedVersions() *OmittedVersions {
 	return nil
 }
 
-// OmittedVersions are those of a release whose content the source could not deliver. Any other version that lacks its copy
+// OmittedVersions are those of a page whose content the source could not deliver. Any other version that lacks its copy
 // has lost it, and is not counted.
 type OmittedVersions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A full list stands for all versions; see objectstate.MaxOmittedVersionCount.
-	Sequences     []uint64 `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// Ascending; see objectstate.DigestOmittedVersion.
+	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,9 +1600,62 @@ func (*OmittedVersions) Descriptor() ([]byte, []int) {
 	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *OmittedVersions) GetSequences() []uint64 {
+func (x *OmittedVersions) GetDigests() []uint64 {
 	if x != nil {
-		return x.Sequences
+		return x.Digests
+	}
+	return nil
+}
+
+// RecordOmissions replaces InboxPage.omitted_versions. It fails with Conflict unless the inbox has the page, and has not released it.
+type RecordOmissions struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Page            uint64                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	OmittedVersions *OmittedVersions       `protobuf:"bytes,2,opt,name=omitted_versions,json=omittedVersions,proto3" json:"omitted_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecordOmissions) Reset() {
+	*x = RecordOmissions{}
+	mi := &file_link_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordOmissions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordOmissions) ProtoMessage() {}
+
+func (x *RecordOmissions) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordOmissions.ProtoReflect.Descriptor instead.
+func (*RecordOmissions) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecordOmissions) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *RecordOmissions) GetOmittedVersions() *OmittedVersions {
+	if x != nil {
+		return x.OmittedVersions
 	}
 	return nil
 }
@@ -1594,7 +1673,7 @@ type OpenPrefetch struct {
 
 func (x *OpenPrefetch) Reset() {
 	*x = OpenPrefetch{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1685,7 @@ func (x *OpenPrefetch) String() string {
 func (*OpenPrefetch) ProtoMessage() {}
 
 func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1698,7 @@ func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPrefetch.ProtoReflect.Descriptor instead.
 func (*OpenPrefetch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenPrefetch) GetContentId() []byte {
@@ -1657,7 +1736,7 @@ type CopyTarget struct {
 
 func (x *CopyTarget) Reset() {
 	*x = CopyTarget{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1748,7 @@ func (x *CopyTarget) String() string {
 func (*CopyTarget) ProtoMessage() {}
 
 func (x *CopyTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1761,7 @@ func (x *CopyTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTarget.ProtoReflect.Descriptor instead.
 func (*CopyTarget) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyTarget) GetPage() uint64 {
@@ -1725,7 +1804,7 @@ type MergeRereads struct {
 
 func (x *MergeRereads) Reset() {
 	*x = MergeRereads{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1816,7 @@ func (x *MergeRereads) String() string {
 func (*MergeRereads) ProtoMessage() {}
 
 func (x *MergeRereads) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1829,7 @@ func (x *MergeRereads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRereads.ProtoReflect.Descriptor instead.
 func (*MergeRereads) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeRereads) GetChanges() [][]byte {
@@ -1776,7 +1855,7 @@ type SealCopy struct {
 
 func (x *SealCopy) Reset() {
 	*x = SealCopy{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1867,7 @@ func (x *SealCopy) String() string {
 func (*SealCopy) ProtoMessage() {}
 
 func (x *SealCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1880,7 @@ func (x *SealCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCopy.ProtoReflect.Descriptor instead.
 func (*SealCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SealCopy) GetTarget() *CopyTarget {
@@ -1851,7 +1930,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1942,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1955,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropCopies) GetVersions() []*VersionKey {
@@ -1905,7 +1984,7 @@ type ResolveDiverged struct {
 
 func (x *ResolveDiverged) Reset() {
 	*x = ResolveDiverged{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1996,7 @@ func (x *ResolveDiverged) String() string {
 func (*ResolveDiverged) ProtoMessage() {}
 
 func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2009,7 @@ func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveDiverged.ProtoReflect.Descriptor instead.
 func (*ResolveDiverged) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResolveDiverged) GetVersions() []*VersionKey {
@@ -1972,7 +2051,7 @@ type LinkQuery struct {
 
 func (x *LinkQuery) Reset() {
 	*x = LinkQuery{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2063,7 @@ func (x *LinkQuery) String() string {
 func (*LinkQuery) ProtoMessage() {}
 
 func (x *LinkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2076,7 @@ func (x *LinkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkQuery.ProtoReflect.Descriptor instead.
 func (*LinkQuery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LinkQuery) GetOperation() isLinkQuery_Operation {
@@ -2134,7 +2213,7 @@ type ListLinkRecords struct {
 
 func (x *ListLinkRecords) Reset() {
 	*x = ListLinkRecords{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2225,7 @@ func (x *ListLinkRecords) String() string {
 func (*ListLinkRecords) ProtoMessage() {}
 
 func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2238,7 @@ func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkRecords.ProtoReflect.Descriptor instead.
 func (*ListLinkRecords) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLinkRecords) GetStartSuffix() []byte {
@@ -2189,7 +2268,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2280,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2293,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopyState) GetNeedsContent() bool {
@@ -2248,7 +2327,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2339,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2352,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListedCopy) GetVersion() *VersionKey {
@@ -2304,7 +2383,7 @@ type DivergedVersion struct {
 
 func (x *DivergedVersion) Reset() {
 	*x = DivergedVersion{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2395,7 @@ func (x *DivergedVersion) String() string {
 func (*DivergedVersion) ProtoMessage() {}
 
 func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2408,7 @@ func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedVersion.ProtoReflect.Descriptor instead.
 func (*DivergedVersion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DivergedVersion) GetVersion() *VersionKey {
@@ -2392,7 +2471,7 @@ type LinkResult struct {
 
 func (x *LinkResult) Reset() {
 	*x = LinkResult{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2483,7 @@ func (x *LinkResult) String() string {
 func (*LinkResult) ProtoMessage() {}
 
 func (x *LinkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2496,7 @@ func (x *LinkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResult.ProtoReflect.Descriptor instead.
 func (*LinkResult) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LinkResult) GetControl() *LinkControl {
@@ -2520,7 +2599,7 @@ type PrimaryState struct {
 
 func (x *PrimaryState) Reset() {
 	*x = PrimaryState{}
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2611,7 @@ func (x *PrimaryState) String() string {
 func (*PrimaryState) ProtoMessage() {}
 
 func (x *PrimaryState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2624,7 @@ func (x *PrimaryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryState.ProtoReflect.Descriptor instead.
 func (*PrimaryState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{27}
+	return file_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PrimaryState) GetEpoch() uint32 {
@@ -2589,7 +2668,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2680,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2693,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{28}
+	return file_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaState) GetAppliedPage() uint64 {
@@ -2695,11 +2774,12 @@ const file_link_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x06R\x03tag\x12\x1e\n" +
 	"\n" +
-	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\"U\n" +
+	"foreign_id\x18\xe7\x05 \x01(\fR\tforeignId\"\x9e\x01\n" +
 	"\tInboxPage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x18\n" +
-	"\achanges\x18\x03 \x03(\fR\achanges\"\x8e\x02\n" +
+	"\achanges\x18\x03 \x03(\fR\achanges\x12G\n" +
+	"\x10omitted_versions\x18\xaa\x06 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"\x8e\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x1d\n" +
 	"\n" +
@@ -2722,7 +2802,7 @@ const file_link_proto_rawDesc = "" +
 	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\x12;\n" +
 	"\fpending_etag\x18\x96\x06 \x01(\v2\x17.rangestore.PendingETagR\vpendingEtag\x12+\n" +
 	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x123\n" +
-	"\x15source_uncertainty_us\x18\xaa\x06 \x01(\x03R\x13sourceUncertaintyUs\"\xa6\x06\n" +
+	"\x15source_uncertainty_us\x18\xaa\x06 \x01(\x03R\x13sourceUncertaintyUs\"\xf1\x06\n" +
 	"\vLinkCommand\x12<\n" +
 	"\fappend_pages\x18\x01 \x01(\v2\x17.rangestore.AppendPagesH\x00R\vappendPages\x129\n" +
 	"\vreset_inbox\x18\x02 \x01(\v2\x16.rangestore.ResetInboxH\x00R\n" +
@@ -2740,7 +2820,8 @@ const file_link_proto_rawDesc = "" +
 	" \x01(\v2\x1b.rangestore.ResolveDivergedH\x00R\x0fresolveDiverged\x12?\n" +
 	"\ropen_prefetch\x18\v \x01(\v2\x18.rangestore.OpenPrefetchH\x00R\fopenPrefetch\x12@\n" +
 	"\rmerge_rereads\x18\xe7\x05 \x01(\v2\x18.rangestore.MergeRereadsH\x00R\fmergeRereads\x12=\n" +
-	"\frecord_skips\x18\x85\x06 \x01(\v2\x17.rangestore.RecordSkipsH\x00R\vrecordSkipsB\v\n" +
+	"\frecord_skips\x18\x85\x06 \x01(\v2\x17.rangestore.RecordSkipsH\x00R\vrecordSkips\x12I\n" +
+	"\x10record_omissions\x18\xaa\x06 \x01(\v2\x1b.rangestore.RecordOmissionsH\x00R\x0frecordOmissionsB\v\n" +
 	"\toperation\"o\n" +
 	"\vAppendPages\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12+\n" +
@@ -2762,9 +2843,12 @@ const file_link_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x03(\fR\achanges\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12&\n" +
 	"\x0fdelete_delay_us\x18\x05 \x01(\x03R\rdeleteDelayUs\x12G\n" +
-	"\x10omitted_versions\x18\xaa\x06 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"/\n" +
-	"\x0fOmittedVersions\x12\x1c\n" +
-	"\tsequences\x18\x01 \x03(\x04R\tsequences\"^\n" +
+	"\x10omitted_versions\x18\xaa\x06 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"+\n" +
+	"\x0fOmittedVersions\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"m\n" +
+	"\x0fRecordOmissions\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\x04R\x04page\x12F\n" +
+	"\x10omitted_versions\x18\x02 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"^\n" +
 	"\fOpenPrefetch\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12\x14\n" +
@@ -2881,7 +2965,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_link_proto_goTypes = []any{
 	(LinkRole)(0),           // 0: rangestore.LinkRole
 	(DivergenceReason)(0),   // 1: rangestore.DivergenceReason
@@ -2901,74 +2985,78 @@ var file_link_proto_goTypes = []any{
 	(*ReleasePages)(nil),    // 15: rangestore.ReleasePages
 	(*PageSlice)(nil),       // 16: rangestore.PageSlice
 	(*OmittedVersions)(nil), // 17: rangestore.OmittedVersions
-	(*OpenPrefetch)(nil),    // 18: rangestore.OpenPrefetch
-	(*CopyTarget)(nil),      // 19: rangestore.CopyTarget
-	(*MergeRereads)(nil),    // 20: rangestore.MergeRereads
-	(*SealCopy)(nil),        // 21: rangestore.SealCopy
-	(*DropCopies)(nil),      // 22: rangestore.DropCopies
-	(*ResolveDiverged)(nil), // 23: rangestore.ResolveDiverged
-	(*LinkQuery)(nil),       // 24: rangestore.LinkQuery
-	(*ListLinkRecords)(nil), // 25: rangestore.ListLinkRecords
-	(*CopyState)(nil),       // 26: rangestore.CopyState
-	(*ListedCopy)(nil),      // 27: rangestore.ListedCopy
-	(*DivergedVersion)(nil), // 28: rangestore.DivergedVersion
-	(*LinkResult)(nil),      // 29: rangestore.LinkResult
-	(*PrimaryState)(nil),    // 30: rangestore.PrimaryState
-	(*ReplicaState)(nil),    // 31: rangestore.ReplicaState
-	(*Import)(nil),          // 32: rangestore.Import
-	(*FeedPosition)(nil),    // 33: rangestore.FeedPosition
-	(*RecordSkips)(nil),     // 34: rangestore.RecordSkips
-	(*ListSkips)(nil),       // 35: rangestore.ListSkips
-	(*SkippedVersion)(nil),  // 36: rangestore.SkippedVersion
+	(*RecordOmissions)(nil), // 18: rangestore.RecordOmissions
+	(*OpenPrefetch)(nil),    // 19: rangestore.OpenPrefetch
+	(*CopyTarget)(nil),      // 20: rangestore.CopyTarget
+	(*MergeRereads)(nil),    // 21: rangestore.MergeRereads
+	(*SealCopy)(nil),        // 22: rangestore.SealCopy
+	(*DropCopies)(nil),      // 23: rangestore.DropCopies
+	(*ResolveDiverged)(nil), // 24: rangestore.ResolveDiverged
+	(*LinkQuery)(nil),       // 25: rangestore.LinkQuery
+	(*ListLinkRecords)(nil), // 26: rangestore.ListLinkRecords
+	(*CopyState)(nil),       // 27: rangestore.CopyState
+	(*ListedCopy)(nil),      // 28: rangestore.ListedCopy
+	(*DivergedVersion)(nil), // 29: rangestore.DivergedVersion
+	(*LinkResult)(nil),      // 30: rangestore.LinkResult
+	(*PrimaryState)(nil),    // 31: rangestore.PrimaryState
+	(*ReplicaState)(nil),    // 32: rangestore.ReplicaState
+	(*Import)(nil),          // 33: rangestore.Import
+	(*FeedPosition)(nil),    // 34: rangestore.FeedPosition
+	(*RecordSkips)(nil),     // 35: rangestore.RecordSkips
+	(*ListSkips)(nil),       // 36: rangestore.ListSkips
+	(*SkippedVersion)(nil),  // 37: rangestore.SkippedVersion
 }
 var file_link_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Link.role:type_name -> rangestore.LinkRole
 	5,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
-	32, // 2: rangestore.Link.import:type_name -> rangestore.Import
+	33, // 2: rangestore.Link.import:type_name -> rangestore.Import
 	3,  // 3: rangestore.LinkChange.expected:type_name -> rangestore.Link
 	3,  // 4: rangestore.LinkChange.link:type_name -> rangestore.Link
-	33, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
+	34, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
 	7,  // 6: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
-	1,  // 7: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
-	10, // 8: rangestore.DivergedRecord.pending_etag:type_name -> rangestore.PendingETag
-	13, // 9: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
-	14, // 10: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
-	15, // 11: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
-	7,  // 12: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
-	16, // 13: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
-	21, // 14: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
-	16, // 15: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
-	22, // 16: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
-	23, // 17: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
-	18, // 18: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
-	20, // 19: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
-	34, // 20: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
-	8,  // 21: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
-	17, // 22: rangestore.PageSlice.omitted_versions:type_name -> rangestore.OmittedVersions
-	19, // 23: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
-	7,  // 24: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
-	7,  // 25: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
-	2,  // 26: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
-	25, // 27: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
-	25, // 28: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
-	35, // 29: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
-	25, // 30: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
-	25, // 31: rangestore.LinkQuery.get_applied_state:type_name -> rangestore.ListLinkRecords
-	7,  // 32: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	9,  // 33: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
-	7,  // 34: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	11, // 35: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 36: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 37: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	26, // 38: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	27, // 39: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	28, // 40: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	36, // 41: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	17, // 7: rangestore.InboxPage.omitted_versions:type_name -> rangestore.OmittedVersions
+	1,  // 8: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
+	10, // 9: rangestore.DivergedRecord.pending_etag:type_name -> rangestore.PendingETag
+	13, // 10: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
+	14, // 11: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
+	15, // 12: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
+	7,  // 13: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
+	16, // 14: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
+	22, // 15: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
+	16, // 16: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
+	23, // 17: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
+	24, // 18: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
+	19, // 19: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
+	21, // 20: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
+	35, // 21: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
+	18, // 22: rangestore.LinkCommand.record_omissions:type_name -> rangestore.RecordOmissions
+	8,  // 23: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
+	17, // 24: rangestore.PageSlice.omitted_versions:type_name -> rangestore.OmittedVersions
+	17, // 25: rangestore.RecordOmissions.omitted_versions:type_name -> rangestore.OmittedVersions
+	20, // 26: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
+	7,  // 27: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
+	7,  // 28: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
+	2,  // 29: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
+	26, // 30: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
+	26, // 31: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
+	36, // 32: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
+	26, // 33: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
+	26, // 34: rangestore.LinkQuery.get_applied_state:type_name -> rangestore.ListLinkRecords
+	7,  // 35: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	9,  // 36: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	7,  // 37: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	11, // 38: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	6,  // 39: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	8,  // 40: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	27, // 41: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	28, // 42: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	29, // 43: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	37, // 44: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2992,8 +3080,9 @@ func file_link_proto_init() {
 		(*LinkCommand_OpenPrefetch)(nil),
 		(*LinkCommand_MergeRereads)(nil),
 		(*LinkCommand_RecordSkips)(nil),
+		(*LinkCommand_RecordOmissions)(nil),
 	}
-	file_link_proto_msgTypes[21].OneofWrappers = []any{
+	file_link_proto_msgTypes[22].OneofWrappers = []any{
 		(*LinkQuery_GetControl)(nil),
 		(*LinkQuery_ReadPageAfter)(nil),
 		(*LinkQuery_ListCopies)(nil),
@@ -3008,7 +3097,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,6 +168,7 @@ func (m *InboxPage) CloneVT() *InboxPage {
 	}
 	r := new(InboxPage)
 	r.Number = m.Number
+	r.OmittedVersions = m.OmittedVersions.CloneVT()
 	if rhs := m.Header; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -407,6 +408,15 @@ func (m *LinkCommand_RecordSkips) CloneVT() isLinkCommand_Operation {
 	return r
 }
 
+func (m *LinkCommand_RecordOmissions) CloneVT() isLinkCommand_Operation {
+	if m == nil {
+		return (*LinkCommand_RecordOmissions)(nil)
+	}
+	r := new(LinkCommand_RecordOmissions)
+	r.RecordOmissions = m.RecordOmissions.CloneVT()
+	return r
+}
+
 func (m *AppendPages) CloneVT() *AppendPages {
 	if m == nil {
 		return (*AppendPages)(nil)
@@ -526,10 +536,10 @@ func (m *OmittedVersions) CloneVT() *OmittedVersions {
 		return (*OmittedVersions)(nil)
 	}
 	r := new(OmittedVersions)
-	if rhs := m.Sequences; rhs != nil {
+	if rhs := m.Digests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Sequences = tmpContainer
+		r.Digests = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -539,6 +549,24 @@ func (m *OmittedVersions) CloneVT() *OmittedVersions {
 }
 
 func (m *OmittedVersions) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RecordOmissions) CloneVT() *RecordOmissions {
+	if m == nil {
+		return (*RecordOmissions)(nil)
+	}
+	r := new(RecordOmissions)
+	r.Page = m.Page
+	r.OmittedVersions = m.OmittedVersions.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RecordOmissions) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1192,6 +1220,9 @@ func (this *InboxPage) EqualVT(that *InboxPage) bool {
 			return false
 		}
 	}
+	if !this.OmittedVersions.EqualVT(that.OmittedVersions) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1643,6 +1674,31 @@ func (this *LinkCommand_RecordSkips) EqualVT(thatIface isLinkCommand_Operation) 
 	return true
 }
 
+func (this *LinkCommand_RecordOmissions) EqualVT(thatIface isLinkCommand_Operation) bool {
+	that, ok := thatIface.(*LinkCommand_RecordOmissions)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RecordOmissions, that.RecordOmissions; p != q {
+		if p == nil {
+			p = &RecordOmissions{}
+		}
+		if q == nil {
+			q = &RecordOmissions{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *AppendPages) EqualVT(that *AppendPages) bool {
 	if this == that {
 		return true
@@ -1781,11 +1837,11 @@ func (this *OmittedVersions) EqualVT(that *OmittedVersions) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Sequences) != len(that.Sequences) {
+	if len(this.Digests) != len(that.Digests) {
 		return false
 	}
-	for i, vx := range this.Sequences {
-		vy := that.Sequences[i]
+	for i, vx := range this.Digests {
+		vy := that.Digests[i]
 		if vx != vy {
 			return false
 		}
@@ -1795,6 +1851,28 @@ func (this *OmittedVersions) EqualVT(that *OmittedVersions) bool {
 
 func (this *OmittedVersions) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*OmittedVersions)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RecordOmissions) EqualVT(that *RecordOmissions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Page != that.Page {
+		return false
+	}
+	if !this.OmittedVersions.EqualVT(that.OmittedVersions) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RecordOmissions) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecordOmissions)
 	if !ok {
 		return false
 	}
@@ -2898,6 +2976,18 @@ func (m *InboxPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmittedVersions != nil {
+		size, err := m.OmittedVersions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Changes[iNdEx])
@@ -3423,6 +3513,27 @@ func (m *LinkCommand_RecordSkips) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LinkCommand_RecordOmissions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkCommand_RecordOmissions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RecordOmissions != nil {
+		size, err := m.RecordOmissions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *AppendPages) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3696,25 +3807,62 @@ func (m *OmittedVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Sequences) > 0 {
-		var pksize2 int
-		for _, num := range m.Sequences {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+	if len(m.Digests) > 0 {
+		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digests[iNdEx]))
 		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Sequences {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digests)*8))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x12
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RecordOmissions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RecordOmissions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecordOmissions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedVersions != nil {
+		size, err := m.OmittedVersions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Page != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Page))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4930,6 +5078,10 @@ func (m *InboxPage) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OmittedVersions != nil {
+		l = m.OmittedVersions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5182,6 +5334,18 @@ func (m *LinkCommand_RecordSkips) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LinkCommand_RecordOmissions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RecordOmissions != nil {
+		l = m.RecordOmissions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *AppendPages) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5288,12 +5452,25 @@ func (m *OmittedVersions) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.Sequences) > 0 {
-		l = 0
-		for _, e := range m.Sequences {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if len(m.Digests) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Digests)*8)) + len(m.Digests)*8
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RecordOmissions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Page != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Page))
+	}
+	if m.OmittedVersions != nil {
+		l = m.OmittedVersions.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6900,6 +7077,42 @@ func (m *InboxPage) UnmarshalVT(dAtA []byte) error {
 			m.Changes = append(m.Changes, make([]byte, postIndex-iNdEx))
 			copy(m.Changes[len(m.Changes)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OmittedVersions == nil {
+				m.OmittedVersions = &OmittedVersions{}
+			}
+			if err := m.OmittedVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7985,6 +8198,47 @@ func (m *LinkCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &LinkCommand_RecordSkips{RecordSkips: v}
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordOmissions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*LinkCommand_RecordOmissions); ok {
+				if err := oneof.RecordOmissions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RecordOmissions{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &LinkCommand_RecordOmissions{RecordOmissions: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8655,24 +8909,15 @@ func (m *OmittedVersions) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: OmittedVersions: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType == 0 {
+		case 2:
+			if wireType == 1 {
 				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
 				}
-				m.Sequences = append(m.Sequences, v)
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Digests = append(m.Digests, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -8700,37 +8945,128 @@ func (m *OmittedVersions) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Sequences) == 0 {
-					m.Sequences = make([]uint64, 0, elementCount)
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Digests) == 0 {
+					m.Digests = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
 					}
-					m.Sequences = append(m.Sequences, v)
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Digests = append(m.Digests, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequences", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RecordOmissions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RecordOmissions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RecordOmissions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Page", wireType)
+			}
+			m.Page = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Page |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OmittedVersions == nil {
+				m.OmittedVersions = &OmittedVersions{}
+			}
+			if err := m.OmittedVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -686,12 +686,10 @@ type PullProgress struct {
 	// A version was omitted that the cuts below this round still have.
 	MinRound uint64        `protobuf:"varint,5,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
 	Offsets  *InboxOffsets `protobuf:"bytes,6,opt,name=offsets,proto3" json:"offsets,omitempty"`
-	// The changes of all releases since the cluster has had version 6. The next field needs that version too.
-	ChangeCount int64 `protobuf:"varint,810,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
-	// Those of this release alone.
-	OmittedVersions *OmittedVersions `protobuf:"bytes,811,opt,name=omitted_versions,json=omittedVersions,proto3" json:"omitted_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The changes of all releases since the cluster has had version 6.
+	ChangeCount   int64 `protobuf:"varint,810,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullProgress) Reset() {
@@ -771,13 +769,6 @@ func (x *PullProgress) GetChangeCount() int64 {
 		return x.ChangeCount
 	}
 	return 0
-}
-
-func (x *PullProgress) GetOmittedVersions() *OmittedVersions {
-	if x != nil {
-		return x.OmittedVersions
-	}
-	return nil
 }
 
 // SourceContent names the content of a version at the source, and some of its parts.
@@ -2565,7 +2556,7 @@ const file_site_proto_rawDesc = "" +
 	"PageHeader\x12%\n" +
 	"\x03cut\x18\x01 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x122\n" +
 	"\aoffsets\x18\x02 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"\xcb\x02\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"\x82\x02\n" +
 	"\fPullProgress\x12%\n" +
 	"\x03cut\x18\x01 \x01(\v2\x13.rangestore.FeedCutR\x03cut\x12\x17\n" +
 	"\ascan_id\x18\x02 \x01(\x06R\x06scanId\x12\x14\n" +
@@ -2573,8 +2564,7 @@ const file_site_proto_rawDesc = "" +
 	"\x0frecovery_number\x18\x04 \x01(\x04R\x0erecoveryNumber\x12\x1b\n" +
 	"\tmin_round\x18\x05 \x01(\x04R\bminRound\x122\n" +
 	"\aoffsets\x18\x06 \x01(\v2\x18.rangestore.InboxOffsetsR\aoffsets\x12\"\n" +
-	"\fchange_count\x18\xaa\x06 \x01(\x03R\vchangeCount\x12G\n" +
-	"\x10omitted_versions\x18\xab\x06 \x01(\v2\x1b.rangestore.OmittedVersionsR\x0fomittedVersions\"\xdb\x01\n" +
+	"\fchange_count\x18\xaa\x06 \x01(\x03R\vchangeCount\"\xdb\x01\n" +
 	"\rSourceContent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
 	"\aversion\x18\x02 \x01(\v2\x15.rangestore.VersionIDR\aversion\x12\x1d\n" +
@@ -2779,20 +2769,19 @@ var file_site_proto_goTypes = []any{
 	(*ScanPosition)(nil),     // 26: rangestore.ScanPosition
 	(*ImportCursor)(nil),     // 27: rangestore.ImportCursor
 	(*FeedCut)(nil),          // 28: rangestore.FeedCut
-	(*OmittedVersions)(nil),  // 29: rangestore.OmittedVersions
-	(*VersionID)(nil),        // 30: rangestore.VersionID
-	(*Part)(nil),             // 31: rangestore.Part
-	(LinkRole)(0),            // 32: rangestore.LinkRole
-	(*Promotion)(nil),        // 33: rangestore.Promotion
-	(*DefaultRetention)(nil), // 34: rangestore.DefaultRetention
-	(*RetentionPeriod)(nil),  // 35: rangestore.RetentionPeriod
-	(*Empty)(nil),            // 36: rangestore.Empty
-	(*ChangePage)(nil),       // 37: rangestore.ChangePage
-	(*ScanPage)(nil),         // 38: rangestore.ScanPage
-	(*VersionKey)(nil),       // 39: rangestore.VersionKey
-	(*ImportOperation)(nil),  // 40: rangestore.ImportOperation
-	(*Link)(nil),             // 41: rangestore.Link
-	(*ImportStatus)(nil),     // 42: rangestore.ImportStatus
+	(*VersionID)(nil),        // 29: rangestore.VersionID
+	(*Part)(nil),             // 30: rangestore.Part
+	(LinkRole)(0),            // 31: rangestore.LinkRole
+	(*Promotion)(nil),        // 32: rangestore.Promotion
+	(*DefaultRetention)(nil), // 33: rangestore.DefaultRetention
+	(*RetentionPeriod)(nil),  // 34: rangestore.RetentionPeriod
+	(*Empty)(nil),            // 35: rangestore.Empty
+	(*ChangePage)(nil),       // 36: rangestore.ChangePage
+	(*ScanPage)(nil),         // 37: rangestore.ScanPage
+	(*VersionKey)(nil),       // 38: rangestore.VersionKey
+	(*ImportOperation)(nil),  // 39: rangestore.ImportOperation
+	(*Link)(nil),             // 40: rangestore.Link
+	(*ImportStatus)(nil),     // 41: rangestore.ImportStatus
 }
 var file_site_proto_depIdxs = []int32{
 	0,  // 0: rangestore.SiteConfig.peers:type_name -> rangestore.Peer
@@ -2808,63 +2797,62 @@ var file_site_proto_depIdxs = []int32{
 	6,  // 10: rangestore.PageHeader.offsets:type_name -> rangestore.InboxOffsets
 	28, // 11: rangestore.PullProgress.cut:type_name -> rangestore.FeedCut
 	6,  // 12: rangestore.PullProgress.offsets:type_name -> rangestore.InboxOffsets
-	29, // 13: rangestore.PullProgress.omitted_versions:type_name -> rangestore.OmittedVersions
-	30, // 14: rangestore.SourceContent.version:type_name -> rangestore.VersionID
-	31, // 15: rangestore.SourceContent.parts:type_name -> rangestore.Part
-	9,  // 16: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
-	12, // 17: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
-	9,  // 18: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
-	12, // 19: rangestore.LinkState.name:type_name -> rangestore.LinkName
-	32, // 20: rangestore.LinkState.role:type_name -> rangestore.LinkRole
-	33, // 21: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
-	34, // 22: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
-	35, // 23: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
-	14, // 24: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
-	28, // 25: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
-	13, // 26: rangestore.LinkStates.states:type_name -> rangestore.LinkState
-	12, // 27: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
-	15, // 28: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
-	13, // 29: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
-	36, // 30: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
-	36, // 31: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
-	17, // 32: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
-	26, // 33: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
-	10, // 34: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
-	10, // 35: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
-	36, // 36: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
-	10, // 37: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
-	25, // 38: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
-	15, // 39: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
-	13, // 40: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
-	25, // 41: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
-	28, // 42: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
-	37, // 43: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
-	38, // 44: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
-	10, // 45: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
-	3,  // 46: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
-	3,  // 47: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
-	20, // 48: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
-	36, // 49: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
-	16, // 50: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
-	36, // 51: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
-	36, // 52: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
-	36, // 53: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
-	21, // 54: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
-	36, // 55: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
-	36, // 56: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
-	39, // 57: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
-	40, // 58: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
-	41, // 59: rangestore.LinkStatus.link:type_name -> rangestore.Link
-	14, // 60: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
-	3,  // 61: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
-	18, // 62: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
-	22, // 63: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
-	42, // 64: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	29, // 13: rangestore.SourceContent.version:type_name -> rangestore.VersionID
+	30, // 14: rangestore.SourceContent.parts:type_name -> rangestore.Part
+	9,  // 15: rangestore.SourceContents.contents:type_name -> rangestore.SourceContent
+	12, // 16: rangestore.FetchRequest.link:type_name -> rangestore.LinkName
+	9,  // 17: rangestore.FetchRequest.contents:type_name -> rangestore.SourceContent
+	12, // 18: rangestore.LinkState.name:type_name -> rangestore.LinkName
+	31, // 19: rangestore.LinkState.role:type_name -> rangestore.LinkRole
+	32, // 20: rangestore.LinkState.promotion:type_name -> rangestore.Promotion
+	33, // 21: rangestore.LinkState.default_retention:type_name -> rangestore.DefaultRetention
+	34, // 22: rangestore.LinkState.max_retention:type_name -> rangestore.RetentionPeriod
+	14, // 23: rangestore.LinkState.pull:type_name -> rangestore.PullStatus
+	28, // 24: rangestore.PullStatus.cut:type_name -> rangestore.FeedCut
+	13, // 25: rangestore.LinkStates.states:type_name -> rangestore.LinkState
+	12, // 26: rangestore.PeerRequest.link:type_name -> rangestore.LinkName
+	15, // 27: rangestore.PeerRequest.exchange_states:type_name -> rangestore.LinkStates
+	13, // 28: rangestore.PeerRequest.offer_bucket:type_name -> rangestore.LinkState
+	35, // 29: rangestore.PeerRequest.get_state:type_name -> rangestore.Empty
+	35, // 30: rangestore.PeerRequest.wait_for_cut:type_name -> rangestore.Empty
+	17, // 31: rangestore.PeerRequest.read_changes:type_name -> rangestore.ReadChanges
+	26, // 32: rangestore.PeerRequest.scan_versions:type_name -> rangestore.ScanPosition
+	10, // 33: rangestore.PeerRequest.list_parts:type_name -> rangestore.SourceContents
+	10, // 34: rangestore.PeerRequest.read_parts:type_name -> rangestore.SourceContents
+	35, // 35: rangestore.PeerRequest.list_uploads:type_name -> rangestore.Empty
+	10, // 36: rangestore.PeerRequest.list_open_parts:type_name -> rangestore.SourceContents
+	25, // 37: rangestore.ReadChanges.position:type_name -> rangestore.FeedPosition
+	15, // 38: rangestore.PeerResponse.states:type_name -> rangestore.LinkStates
+	13, // 39: rangestore.PeerResponse.state:type_name -> rangestore.LinkState
+	25, // 40: rangestore.PeerResponse.position:type_name -> rangestore.FeedPosition
+	28, // 41: rangestore.PeerResponse.cut:type_name -> rangestore.FeedCut
+	36, // 42: rangestore.PeerResponse.change_page:type_name -> rangestore.ChangePage
+	37, // 43: rangestore.PeerResponse.scan_page:type_name -> rangestore.ScanPage
+	10, // 44: rangestore.PeerResponse.contents:type_name -> rangestore.SourceContents
+	3,  // 45: rangestore.SiteRequest.invite_peer:type_name -> rangestore.Invitation
+	3,  // 46: rangestore.SiteRequest.add_peer:type_name -> rangestore.Invitation
+	20, // 47: rangestore.SiteRequest.set_peer:type_name -> rangestore.PeerSettings
+	35, // 48: rangestore.SiteRequest.remove_peer:type_name -> rangestore.Empty
+	16, // 49: rangestore.SiteRequest.forward:type_name -> rangestore.PeerRequest
+	35, // 50: rangestore.SiteRequest.get_status:type_name -> rangestore.Empty
+	35, // 51: rangestore.SiteRequest.replicate:type_name -> rangestore.Empty
+	35, // 52: rangestore.SiteRequest.demote:type_name -> rangestore.Empty
+	21, // 53: rangestore.SiteRequest.promote:type_name -> rangestore.Promote
+	35, // 54: rangestore.SiteRequest.unlink:type_name -> rangestore.Empty
+	35, // 55: rangestore.SiteRequest.prune:type_name -> rangestore.Empty
+	38, // 56: rangestore.SiteRequest.skip:type_name -> rangestore.VersionKey
+	39, // 57: rangestore.SiteRequest.import:type_name -> rangestore.ImportOperation
+	40, // 58: rangestore.LinkStatus.link:type_name -> rangestore.Link
+	14, // 59: rangestore.LinkStatus.pull:type_name -> rangestore.PullStatus
+	3,  // 60: rangestore.SiteResponse.invitation:type_name -> rangestore.Invitation
+	18, // 61: rangestore.SiteResponse.peer_response:type_name -> rangestore.PeerResponse
+	22, // 62: rangestore.SiteResponse.links:type_name -> rangestore.LinkStatus
+	41, // 63: rangestore.SiteResponse.imports:type_name -> rangestore.ImportStatus
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_site_proto_init() }

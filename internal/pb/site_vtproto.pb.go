@@ -254,7 +254,6 @@ func (m *PullProgress) CloneVT() *PullProgress {
 	r.MinRound = m.MinRound
 	r.Offsets = m.Offsets.CloneVT()
 	r.ChangeCount = m.ChangeCount
-	r.OmittedVersions = m.OmittedVersions.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1238,9 +1237,6 @@ func (this *PullProgress) EqualVT(that *PullProgress) bool {
 		return false
 	}
 	if this.ChangeCount != that.ChangeCount {
-		return false
-	}
-	if !this.OmittedVersions.EqualVT(that.OmittedVersions) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3092,18 +3088,6 @@ func (m *PullProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.OmittedVersions != nil {
-		size, err := m.OmittedVersions.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x32
-		i--
-		dAtA[i] = 0xda
 	}
 	if m.ChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
@@ -5146,10 +5130,6 @@ func (m *PullProgress) SizeVT() (n int) {
 	}
 	if m.ChangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
-	}
-	if m.OmittedVersions != nil {
-		l = m.OmittedVersions.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7638,42 +7618,6 @@ func (m *PullProgress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 811:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OmittedVersions", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.OmittedVersions == nil {
-				m.OmittedVersions = &OmittedVersions{}
-			}
-			if err := m.OmittedVersions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

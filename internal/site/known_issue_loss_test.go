@@ -1,14 +1,11 @@
 package site_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/knownissue"
-	"github.com/rangestore/rangestore/internal/objectstate"
-	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 )
 
 func TestKnownIssueLostVersionFromAheadOfTheTimeStaysCurrent(t *testing.T) {
@@ -39,21 +36,4 @@ func TestKnownIssueSecondaryIsReadableUntilItFindsALoss(t *testing.T) {
 	l.secondary.resumeRanges()
 	result := l.secondary.getObject("unwitnessed", nil)
 	knownissue.RequireSymptom(t, result.Version == nil && result.Replica.GetIsComplete(), "a range that has lost a version answers as a complete secondary")
-}
-
-func TestKnownIssueManyOmissionsHideALostCopy(t *testing.T) {
-	l := newTestLink(t)
-	l.secondary.SplitRange(makeKey("m"))
-	require.NoError(t, l.pullChanges())
-	restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
-	for index := range objectstate.MaxOmittedVersionCount {
-		key := fmt.Sprint("deleted-", index)
-		l.primary.sendCommand(key, objectstatetest.NewDelete(nil, l.primary.putVersion(key, nil).Id))
-	}
-	l.primary.putVersion("unwitnessed", nil)
-	l.pullUntilRelease()
-	restoreRecords()
-	l.secondary.resumeRanges()
-	require.NoError(t, l.pullChanges())
-	knownissue.RequireSymptom(t, l.secondary.getObject("unwitnessed", nil).Version == nil && !l.hasLostChanges(), "a secondary does not notice a lost copy")
 }

@@ -12,35 +12,20 @@ import (
 
 func (r Replica) countsChanges() bool { return r.ClusterVersion >= clusterversion.Version6 }
 
-// changeCounter follows the fetched pages of a session.
-type changeCounter struct {
-	changeCount int64
-	// omittedSequences are those since the last release. The last progress has the first coveredCount of them.
-	omittedSequences []uint64
-	coveredCount     int
-}
-
-func (c *changeCounter) addPage(fetch *pageFetch) {
-	c.changeCount += int64(fetch.changeCount)
-	for _, omitted := range fetch.omissions {
-		if (omitted.minRound != 0 || omitted.isSkipped) && len(c.omittedSequences) < c.coveredCount+objectstate.MaxOmittedVersionCount {
-			c.omittedSequences = append(c.omittedSequences, omitted.version.sequence)
+// recordOmissions precedes the release of p, so that its ranges can tell an omitted version from one whose copy they have lost.
+func (r Replica) recordOmissions(ctx context.Context, p *page, omissions []omission) error {
+	var digests []uint64
+	for _, omitted := range omissions {
+		if omitted.minRound != 0 || omitted.isSkipped {
+			digests = append(digests, objectstate.DigestOmittedVersion([]byte(omitted.version.key), omitted.version.sequence))
 		}
 	}
-}
-
-// completeProgress takes the progress of a release that would end at the last added page.
-func (c *changeCounter) completeProgress(progress *pb.PullProgress) {
-	c.coveredCount = min(len(c.omittedSequences), objectstate.MaxOmittedVersionCount)
-	c.omittedSequences = c.omittedSequences[:c.coveredCount]
-	if progress.ChangeCount, progress.OmittedVersions = c.changeCount, nil; c.coveredCount > 0 {
-		progress.OmittedVersions = &pb.OmittedVersions{Sequences: slices.Clone(c.omittedSequences)}
+	if slices.Sort(digests); !r.countsChanges() || slices.Equal(digests, p.omittedVersions.GetDigests()) {
+		return nil
 	}
-}
-
-// dropReleasedOmissions follows the release of the last progress.
-func (c *changeCounter) dropReleasedOmissions() {
-	c.omittedSequences, c.coveredCount = c.omittedSequences[c.coveredCount:], 0
+	request := &pb.RecordOmissions{Page: p.number, OmittedVersions: &pb.OmittedVersions{Digests: digests}}
+	_, err := r.changeControl(ctx, &pb.LinkCommand{Operation: &pb.LinkCommand_RecordOmissions{RecordOmissions: request}})
+	return err
 }
 
 // appliedState describes all ranges of a bucket.

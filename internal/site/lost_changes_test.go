@@ -115,6 +115,29 @@ func TestCopyThatIsLostBeforeItsPageIsAppliedCountsAsALoss(t *testing.T) {
 	require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
 }
 
+func TestManyOmissionsHideNoLostCopy(t *testing.T) {
+	for _, losesCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("loses a copy: ", losesCopy), func(t *testing.T) {
+			l := newTestLink(t)
+			l.secondary.SplitRange(makeKey("m"))
+			require.NoError(t, l.pullChanges())
+			restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
+			for index := range 1500 {
+				key := fmt.Sprint("deleted-", index)
+				l.primary.sendCommand(key, objectstatetest.NewDelete(nil, l.primary.putVersion(key, nil).Id))
+			}
+			l.primary.putVersion("unwitnessed", nil)
+			if l.pullUntilRelease(); losesCopy {
+				restoreRecords()
+			}
+			l.secondary.resumeRanges()
+			require.NoError(t, l.pullChanges())
+			require.Equal(t, losesCopy, l.secondary.getObject("unwitnessed", nil).Version == nil)
+			require.Equal(t, losesCopy, l.hasLostChanges())
+		})
+	}
+}
+
 // Each range returns to its own earlier state. The secondary then reports a loss, or reaches the state of the primary without a scan.
 func TestEveryRollbackOfRangesIsHarmlessOrFound(t *testing.T) {
 	for seed := range uint64(*seedCount) {

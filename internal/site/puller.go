@@ -297,7 +297,9 @@ func (s *session) runFetches(ctx context.Context, group *errgroup.Group, fetches
 		if number = p.number; !s.IsPaused {
 			group.Go(func() error {
 				defer close(fetch.done)
-				fetch.omissions, fetch.err = s.sealCopies(ctx, p)
+				if fetch.omissions, fetch.err = s.sealCopies(ctx, p); fetch.err == nil {
+					fetch.err = s.Replica.recordOmissions(ctx, p, fetch.omissions)
+				}
 				return nil // The earlier pages are released before the error ends the session.
 			})
 		}
@@ -317,7 +319,7 @@ func receiveValue[Value any](ctx context.Context, channel <-chan Value) (value V
 func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (err error) {
 	release := &pb.ReleasePages{FinishedPage: s.start.FinishedPage}
 	progress, pageCount := s.start.progress, 0
-	counter := changeCounter{changeCount: progress.ChangeCount}
+	changeCount := progress.ChangeCount
 	for next := (*pageFetch)(nil); ; next = nil {
 		if len(fetches) > 0 {
 			next = <-fetches
@@ -327,7 +329,6 @@ func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (e
 				return err
 			}
 			release, pageCount = &pb.ReleasePages{FinishedPage: release.Page}, 0
-			counter.dropReleasedOmissions()
 		}
 		if next == nil {
 			if next, err = receiveValue(ctx, fetches); err != nil {
@@ -342,10 +343,10 @@ func (s *session) runReleases(ctx context.Context, fetches <-chan *pageFetch) (e
 			return next.err
 		}
 		if s.Replica.countsChanges() {
-			counter.addPage(next)
+			changeCount += int64(next.changeCount)
 		}
 		if fetched := s.makeProgress(progress, next); fetched != nil {
-			counter.completeProgress(fetched)
+			fetched.ChangeCount = changeCount
 			progress, release.Page, release.Progress = fetched, next.number, encodeMessage(fetched)
 		}
 	}

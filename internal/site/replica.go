@@ -171,6 +171,8 @@ type page struct {
 	changes []*pb.Change
 	// unchecked has the changes that stand in for those of skipped versions. They are applied, but not prepared.
 	unchecked map[*pb.Change]bool
+	// omittedVersions is nil unless a fetch has recorded some.
+	omittedVersions *pb.OmittedVersions
 }
 
 // listCheckedChanges returns the changes that can block the link.
@@ -195,7 +197,7 @@ func (r Replica) readPageAfter(ctx context.Context, number uint64, control contr
 	if result.GetPage() == nil {
 		return nil, err
 	}
-	read := &page{number: result.Page.Number, header: &pb.PageHeader{}, unchecked: map[*pb.Change]bool{}}
+	read := &page{number: result.Page.Number, header: &pb.PageHeader{}, unchecked: map[*pb.Change]bool{}, omittedVersions: result.Page.OmittedVersions}
 	if err := read.header.UnmarshalVT(result.Page.Header); err != nil {
 		return nil, fmt.Errorf("decode the header of page %d: %w", read.number, err)
 	}
@@ -298,7 +300,7 @@ func (r Replica) applyRelease(ctx context.Context, control controlRecord) (_ con
 		isDiverged := make([]bool, len(p.changes))
 		if err := r.visitSlices(p, func(key keys.RangeKey, slice *pb.PageSlice, index int) (*pb.Outcome, error) {
 			if slice.DeleteDelayUs = r.DeleteDelayUs; control.released.ChangeCount != control.progress.ChangeCount {
-				slice.OmittedVersions = cmp.Or(control.released.OmittedVersions, &pb.OmittedVersions{})
+				slice.OmittedVersions = cmp.Or(p.omittedVersions, &pb.OmittedVersions{})
 			}
 			outcome, err := r.proposeCommand(ctx, key, &pb.LinkCommand{Operation: &pb.LinkCommand_ApplyPage{ApplyPage: slice}})
 			isDiverged[index] = outcome.GetLink().GetHasDiverged()

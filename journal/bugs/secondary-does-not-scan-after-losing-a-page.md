@@ -9,9 +9,9 @@
   - Treating a resumption as a recovery makes every secondary incomplete after each power loss, although that loses nothing on disks that honor fsync. `promote --force` would then refuse after a regional outage.
   - A scan after each resumption that keeps the bucket complete lets a forced promotion keep the hole. It also ends the history of a rollback, and turns dropped removals into `absent` versions.
   - A list of the last page of each range in the control record grows with the number of ranges.
-- **Wrong guess.** Counting every applied change is not enough. A range can lose a sealed copy between the release and its apply, which then skips the version like one that the source has reclaimed. So a release names its omitted versions, and a range does not count any other version without a copy.
+- **Wrong guess.** Counting every applied change is not enough. A range can lose a sealed copy between the release and its apply, which then skips the version like one that the source has reclaimed. So a page names its omitted versions, and a range does not count any other version without a copy.
 - **Cost.** One query for each idle secondary and one for each of its ranges, every 5 s or at most 5% of the time. `promote --force` waits for every range before it begins, and no longer only before it ends.
 - **What remains.** Reads count as complete until the next check: `TestKnownIssueSecondaryIsReadableUntilItFindsALoss`. Refusing them from each resumption until a check would need a new state in every range, and was not tried.
-  A release that omits 1,000 versions or more hides a lost copy: `TestKnownIssueManyOmissionsHideALostCopy`. Counting the unnamed versions as lost would make a secondary incomplete after a mass deletion.
+  The first fix also missed a lost copy [beside 1,000 omitted versions](omitted-versions-hid-a-lost-copy.md).
 - **Tests.** `TestSecondaryScansAfterARangeHasLostAPage`, `TestCopyThatIsLostBeforeItsPageIsAppliedCountsAsALoss`, `TestEveryRollbackOfRangesIsHarmlessOrFound` and `TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan`.
   `TestSecondaryIsAlwaysAtACut` now also requires after every command that no loss is reported. These run on the real state machines; the abstract model was not extended.
