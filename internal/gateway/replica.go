@@ -16,6 +16,8 @@ const (
 	// releaseTimeout bounds the wait of a read on a secondary.
 	releaseTimeout      = 10 * time.Second
 	releasePollInterval = 5 * time.Millisecond
+	// confirmationPollInterval separates the repetitions of a query that an unconfirmed range has answered.
+	confirmationPollInterval = 200 * time.Millisecond
 )
 
 // releaseWaiter holds the answers about secondaries until their release has finished; see package site.
@@ -65,6 +67,19 @@ func (s *replicaState) waitForRelease(ctx context.Context, metadata Metadata, bu
 		}
 		if clock.WaitForDuration(ctx, releasePollInterval) != nil {
 			return object.NewError(object.ServiceUnavailable, "the secondary has not finished applying the changes of its primary")
+		}
+	}
+}
+
+// queryConfirmedRange repeats query while a range that may have lost changes answers for a complete secondary.
+func queryConfirmedRange(ctx context.Context, query func() (*pb.QueryResult, error)) (*pb.QueryResult, error) {
+	for waited := time.Duration(0); ; waited += confirmationPollInterval {
+		result, err := query()
+		if replica := result.GetReplica(); !replica.GetIsUnconfirmed() || !replica.IsComplete {
+			return result, err
+		}
+		if waited >= releaseTimeout || clock.WaitForDuration(ctx, confirmationPollInterval) != nil {
+			return nil, object.NewError(object.ServiceUnavailable, "a range of the secondary has restarted, and has not been checked for lost changes yet")
 		}
 	}
 }

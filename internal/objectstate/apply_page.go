@@ -125,11 +125,13 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 		return &pb.LinkResult{HasDiverged: true}, err
 	}
 	// A range with versions has a sequence above 0.
-	t.allocateSequence()
+	sequence := t.allocateSequence()
 	result := &pb.LinkResult{}
 	for index, change := range changes {
 		if omitted := slice.OmittedVersions; omitted != nil && !t.hasLostCopy(change, omitted) {
 			bucket.AppliedChangeCount++
+		} else if omitted != nil && hasPeerInbox(bucket.Link) {
+			bucket.UnconfirmedSequence = sequence
 		}
 		if validateChange(bucket, change.Change) == nil && !t.lacksReplacement(bucket, changes[index:]) {
 			if t.version >= clusterversion.Version6 && !isImporting(bucket) {
@@ -139,10 +141,8 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 			result.HasDiverged = result.HasDiverged || isDiverged
 		}
 	}
-	// The cache holds bucket.
 	bucket.AppliedPage = slice.Page
-	bucketKey, _ := t.getBucketKey(t.key)
-	t.setMessage(keys.ColumnBucket, bucketKey, nil, bucket)
+	t.saveCachedBucket(bucket)
 	return result, nil
 }
 

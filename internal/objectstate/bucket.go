@@ -144,6 +144,9 @@ func (t *transaction) replaceBucket(config *pb.BucketConfig) error {
 	lifecycle, rules := config.Lifecycle, config.Lifecycle.GetRules()
 	config.Lifecycle, config.VersionedSinceUs = nil, t.getVersionedSince(t.getBucket(), config)
 	config.AppliedPage, config.AppliedChangeCount = t.getBucket().GetAppliedPage(), t.getBucket().GetAppliedChangeCount()
+	if config.UnconfirmedSequence = 0; hasPeerInbox(config.Link) {
+		config.UnconfirmedSequence = t.getBucket().GetUnconfirmedSequence()
+	}
 	if stored := t.getBucket(); stored.EqualVT(config) && t.hasLifecycleRules(rules) {
 		return nil
 	} else if stored != nil && config.Generation <= stored.Generation {

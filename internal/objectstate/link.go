@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -66,11 +67,40 @@ func (t *transaction) applyLinkCommand(command *pb.LinkCommand) *pb.Outcome {
 		t.dropCopies(bucket.Link, operation.DropCopies)
 	case *pb.LinkCommand_ResolveDiverged:
 		err = t.resolveDiverged(bucket.Link, operation.ResolveDiverged)
+	case *pb.LinkCommand_ConfirmRange:
+		if bucket.UnconfirmedSequence == operation.ConfirmRange {
+			bucket.UnconfirmedSequence = 0
+			t.saveCachedBucket(bucket)
+		}
 	default:
 		outcome.Link, err = t.changeInbox(bucket.Link, command)
 	}
 	outcome.Error = object.EncodeError(err)
 	return outcome
+}
+
+// saveCachedBucket stores a change of the result of getBucket.
+func (t *transaction) saveCachedBucket(bucket *pb.BucketConfig) {
+	bucketKey, _ := t.getBucketKey(t.key)
+	t.setMessage(keys.ColumnBucket, bucketKey, nil, bucket)
+}
+
+// hasPeerInbox reports whether a bucket with link, which may be nil, is the secondary of a peer.
+func hasPeerInbox(link *pb.Link) bool { return object.IsReplica(link) && object.HasPeer(link) }
+
+// markSecondariesUnconfirmed follows a possible loss of commands. The format version decides, because a resumption has a low command version.
+func (t *transaction) markSecondariesUnconfirmed() {
+	if !t.state.HasNonprimaryBuckets || t.state.FormatVersion < clusterversion.Version6 {
+		return
+	}
+	t.visitBuckets(keys.ColumnBucket, func(bucketID uint64) {
+		bucketKey := t.getBucketSpan(bucketID).Start
+		if bucket := t.readBucket(bucketKey); hasPeerInbox(bucket.GetLink()) {
+			bucket.UnconfirmedSequence = t.state.Sequence
+			t.setMessage(keys.ColumnBucket, bucketKey, nil, bucket)
+			delete(t.cache.buckets, bucketID)
+		}
+	})
 }
 
 // replaceLink precedes the storing of config for span, the keys of its bucket in this range.
@@ -110,7 +140,7 @@ func (r *reader) describeReplica(bucket *pb.BucketConfig) *pb.ReplicaState {
 		return nil
 	}
 	return &pb.ReplicaState{
-		AppliedPage: bucket.AppliedPage, RecoveryNumber: link.RecoveryNumber,
+		AppliedPage: bucket.AppliedPage, RecoveryNumber: link.RecoveryNumber, IsUnconfirmed: bucket.UnconfirmedSequence != 0,
 		IsComplete: link.IsComplete && object.GetRecoveryNumber(r.state.Recovery.GetEpoch()) <= link.RecoveryNumber,
 	}
 }
@@ -138,6 +168,7 @@ func (r *reader) answerLinkQuery(key keys.RangeKey, query *pb.LinkQuery) *pb.Lin
 	case *pb.LinkQuery_GetAppliedState:
 		bucket := r.readBucket(key)
 		result.AppliedPage, result.AppliedChangeCount, result.NextKey = bucket.GetAppliedPage(), bucket.GetAppliedChangeCount(), r.span.End
+		result.UnconfirmedSequence = bucket.GetUnconfirmedSequence()
 	case *pb.LinkQuery_ReadPageAfter:
 		result.Page = r.readPageAfter(key, operation.ReadPageAfter)
 	default:

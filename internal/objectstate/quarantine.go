@@ -23,6 +23,7 @@ const (
 func (t *transaction) resumeRange(request *pb.ResumeRange) {
 	t.state.Sequence += skippedSequenceCount
 	t.recordLostCommands()
+	t.markSecondariesUnconfirmed()
 	t.revokeDelegations(revocationByResumption)
 	requested := request.GetQuarantine()
 	added := &pb.UptimeInterval{StartUs: max(requested.GetStartUs(), t.state.FloorUptimeUs), EndUs: requested.GetEndUs()}

@@ -665,6 +665,8 @@ type BucketConfig struct {
 	AppliedPage uint64 `protobuf:"varint,771,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
 	// Like applied_page: the counted changes that it has applied. The right half of a split begins at 0. From cluster version 6.
 	AppliedChangeCount int64 `protobuf:"varint,810,opt,name=applied_change_count,json=appliedChangeCount,proto3" json:"applied_change_count,omitempty"`
+	// Like applied_page: unless 0, a sequence of the range from which it may lack changes, until the counts have been compared. From format version 6.
+	UnconfirmedSequence uint64 `protobuf:"varint,811,opt,name=unconfirmed_sequence,json=unconfirmedSequence,proto3" json:"unconfirmed_sequence,omitempty"`
 	// The bucket was created by an import, or as the secondary of such a bucket. From cluster version 6.
 	HasForeignIds bool `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	// From cluster version 5, like the next one. Absent for none; see object.GetMinRetention.
@@ -806,6 +808,13 @@ func (x *BucketConfig) GetAppliedPage() uint64 {
 func (x *BucketConfig) GetAppliedChangeCount() int64 {
 	if x != nil {
 		return x.AppliedChangeCount
+	}
+	return 0
+}
+
+func (x *BucketConfig) GetUnconfirmedSequence() uint64 {
+	if x != nil {
+		return x.UnconfirmedSequence
 	}
 	return 0
 }
@@ -2198,7 +2207,7 @@ const file_bucket_proto_rawDesc = "" +
 	"\x1d_expired_object_delete_marker\"|\n" +
 	"\tLifecycle\x12/\n" +
 	"\x05rules\x18\x01 \x03(\v2\x19.rangestore.LifecycleRuleR\x05rules\x12>\n" +
-	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\x9e\a\n" +
+	"\x1chas_transition_size_by_class\x18\x02 \x01(\bR\x18hasTransitionSizeByClass\"\xd2\a\n" +
 	"\fBucketConfig\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2220,7 +2229,8 @@ const file_bucket_proto_rawDesc = "" +
 	"\rnotifications\x18\xe5\x05 \x01(\v2\x19.rangestore.NotificationsR\rnotifications\x12%\n" +
 	"\x04link\x18\x82\x06 \x01(\v2\x10.rangestore.LinkR\x04link\x12\"\n" +
 	"\fapplied_page\x18\x83\x06 \x01(\x04R\vappliedPage\x121\n" +
-	"\x14applied_change_count\x18\xaa\x06 \x01(\x03R\x12appliedChangeCount\x12'\n" +
+	"\x14applied_change_count\x18\xaa\x06 \x01(\x03R\x12appliedChangeCount\x122\n" +
+	"\x14unconfirmed_sequence\x18\xab\x06 \x01(\x04R\x13unconfirmedSequence\x12'\n" +
 	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\x12A\n" +
 	"\rmin_retention\x18\xa0\x06 \x01(\v2\x1b.rangestore.RetentionPeriodR\fminRetention\x12A\n" +
 	"\x0eaccount_limits\x18\xa1\x06 \x01(\v2\x19.rangestore.AccountLimitsR\raccountLimits\"\xa5\x01\n" +

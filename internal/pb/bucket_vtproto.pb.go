@@ -194,6 +194,7 @@ func (m *BucketConfig) CloneVT() *BucketConfig {
 	r.Link = m.Link.CloneVT()
 	r.AppliedPage = m.AppliedPage
 	r.AppliedChangeCount = m.AppliedChangeCount
+	r.UnconfirmedSequence = m.UnconfirmedSequence
 	r.HasForeignIds = m.HasForeignIds
 	r.MinRetention = m.MinRetention.CloneVT()
 	r.AccountLimits = m.AccountLimits.CloneVT()
@@ -1007,6 +1008,9 @@ func (this *BucketConfig) EqualVT(that *BucketConfig) bool {
 		return false
 	}
 	if this.AppliedChangeCount != that.AppliedChangeCount {
+		return false
+	}
+	if this.UnconfirmedSequence != that.UnconfirmedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2352,6 +2356,13 @@ func (m *BucketConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedSequence))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.AppliedChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedChangeCount))
@@ -4055,6 +4066,9 @@ func (m *BucketConfig) SizeVT() (n int) {
 	}
 	if m.AppliedChangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedChangeCount))
+	}
+	if m.UnconfirmedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6021,6 +6035,25 @@ func (m *BucketConfig) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedChangeCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedSequence", wireType)
+			}
+			m.UnconfirmedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -211,6 +211,8 @@ type Link struct {
 	DemotionId uint64 `protobuf:"fixed64,790,opt,name=demotion_id,json=demotionId,proto3" json:"demotion_id,omitempty"`
 	// The highest Promotion.time_us of the earlier forced promotions.
 	LostDatesUntilUs int64 `protobuf:"varint,791,opt,name=lost_dates_until_us,json=lostDatesUntilUs,proto3" json:"lost_dates_until_us,omitempty"`
+	// Present while a promotion checks that the bucket is complete. The link still has its former epoch and promotion. From cluster version 6.
+	PendingPromotion *PendingPromotion `protobuf:"bytes,810,opt,name=pending_promotion,json=pendingPromotion,proto3" json:"pending_promotion,omitempty"`
 	// Present if an import has created the bucket. There is no peer until it has ended.
 	Import        *Import `protobuf:"bytes,773,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -338,9 +340,69 @@ func (x *Link) GetLostDatesUntilUs() int64 {
 	return 0
 }
 
+func (x *Link) GetPendingPromotion() *PendingPromotion {
+	if x != nil {
+		return x.PendingPromotion
+	}
+	return nil
+}
+
 func (x *Link) GetImport() *Import {
 	if x != nil {
 		return x.Import
+	}
+	return nil
+}
+
+// PendingPromotion has the values that those fields of a Link get if the bucket is complete.
+type PendingPromotion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Promotion     *Promotion             `protobuf:"bytes,2,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingPromotion) Reset() {
+	*x = PendingPromotion{}
+	mi := &file_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingPromotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingPromotion) ProtoMessage() {}
+
+func (x *PendingPromotion) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingPromotion.ProtoReflect.Descriptor instead.
+func (*PendingPromotion) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PendingPromotion) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PendingPromotion) GetPromotion() *Promotion {
+	if x != nil {
+		return x.Promotion
 	}
 	return nil
 }
@@ -357,7 +419,7 @@ type LinkChange struct {
 
 func (x *LinkChange) Reset() {
 	*x = LinkChange{}
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +431,7 @@ func (x *LinkChange) String() string {
 func (*LinkChange) ProtoMessage() {}
 
 func (x *LinkChange) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +444,7 @@ func (x *LinkChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkChange.ProtoReflect.Descriptor instead.
 func (*LinkChange) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{1}
+	return file_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkChange) GetBucketId() uint64 {
@@ -424,7 +486,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +498,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +511,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{2}
+	return file_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Promotion) GetIsForced() bool {
@@ -516,7 +578,7 @@ type LinkControl struct {
 
 func (x *LinkControl) Reset() {
 	*x = LinkControl{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +590,7 @@ func (x *LinkControl) String() string {
 func (*LinkControl) ProtoMessage() {}
 
 func (x *LinkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +603,7 @@ func (x *LinkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkControl.ProtoReflect.Descriptor instead.
 func (*LinkControl) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkControl) GetLastPage() uint64 {
@@ -621,7 +683,7 @@ type VersionKey struct {
 
 func (x *VersionKey) Reset() {
 	*x = VersionKey{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +695,7 @@ func (x *VersionKey) String() string {
 func (*VersionKey) ProtoMessage() {}
 
 func (x *VersionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +708,7 @@ func (x *VersionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionKey.ProtoReflect.Descriptor instead.
 func (*VersionKey) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionKey) GetObjectKey() []byte {
@@ -694,7 +756,7 @@ type InboxPage struct {
 
 func (x *InboxPage) Reset() {
 	*x = InboxPage{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +768,7 @@ func (x *InboxPage) String() string {
 func (*InboxPage) ProtoMessage() {}
 
 func (x *InboxPage) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +781,7 @@ func (x *InboxPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxPage.ProtoReflect.Descriptor instead.
 func (*InboxPage) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InboxPage) GetNumber() uint64 {
@@ -772,7 +834,7 @@ type CopyRecord struct {
 
 func (x *CopyRecord) Reset() {
 	*x = CopyRecord{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +846,7 @@ func (x *CopyRecord) String() string {
 func (*CopyRecord) ProtoMessage() {}
 
 func (x *CopyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +859,7 @@ func (x *CopyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRecord.ProtoReflect.Descriptor instead.
 func (*CopyRecord) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyRecord) GetContentId() []byte {
@@ -868,7 +930,7 @@ type PendingETag struct {
 
 func (x *PendingETag) Reset() {
 	*x = PendingETag{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +942,7 @@ func (x *PendingETag) String() string {
 func (*PendingETag) ProtoMessage() {}
 
 func (x *PendingETag) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +955,7 @@ func (x *PendingETag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingETag.ProtoReflect.Descriptor instead.
 func (*PendingETag) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingETag) GetDigest() []byte {
@@ -934,7 +996,7 @@ type DivergedRecord struct {
 
 func (x *DivergedRecord) Reset() {
 	*x = DivergedRecord{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1008,7 @@ func (x *DivergedRecord) String() string {
 func (*DivergedRecord) ProtoMessage() {}
 
 func (x *DivergedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1021,7 @@ func (x *DivergedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedRecord.ProtoReflect.Descriptor instead.
 func (*DivergedRecord) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DivergedRecord) GetReason() DivergenceReason {
@@ -1016,6 +1078,7 @@ type LinkCommand struct {
 	//	*LinkCommand_MergeRereads
 	//	*LinkCommand_RecordSkips
 	//	*LinkCommand_RecordOmissions
+	//	*LinkCommand_ConfirmRange
 	Operation     isLinkCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1023,7 +1086,7 @@ type LinkCommand struct {
 
 func (x *LinkCommand) Reset() {
 	*x = LinkCommand{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1098,7 @@ func (x *LinkCommand) String() string {
 func (*LinkCommand) ProtoMessage() {}
 
 func (x *LinkCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1111,7 @@ func (x *LinkCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCommand.ProtoReflect.Descriptor instead.
 func (*LinkCommand) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkCommand) GetOperation() isLinkCommand_Operation {
@@ -1184,6 +1247,15 @@ func (x *LinkCommand) GetRecordOmissions() *RecordOmissions {
 	return nil
 }
 
+func (x *LinkCommand) GetConfirmRange() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*LinkCommand_ConfirmRange); ok {
+			return x.ConfirmRange
+		}
+	}
+	return 0
+}
+
 type isLinkCommand_Operation interface {
 	isLinkCommand_Operation()
 }
@@ -1250,6 +1322,11 @@ type LinkCommand_RecordOmissions struct {
 	RecordOmissions *RecordOmissions `protobuf:"bytes,810,opt,name=record_omissions,json=recordOmissions,proto3,oneof"`
 }
 
+type LinkCommand_ConfirmRange struct {
+	// Clears BucketConfig.unconfirmed_sequence if it has this value. From cluster version 6.
+	ConfirmRange uint64 `protobuf:"varint,811,opt,name=confirm_range,json=confirmRange,proto3,oneof"`
+}
+
 func (*LinkCommand_AppendPages) isLinkCommand_Operation() {}
 
 func (*LinkCommand_ResetInbox) isLinkCommand_Operation() {}
@@ -1278,6 +1355,8 @@ func (*LinkCommand_RecordSkips) isLinkCommand_Operation() {}
 
 func (*LinkCommand_RecordOmissions) isLinkCommand_Operation() {}
 
+func (*LinkCommand_ConfirmRange) isLinkCommand_Operation() {}
+
 // AppendPages fails with Conflict unless the inbox ends at last_page.
 type AppendPages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1290,7 +1369,7 @@ type AppendPages struct {
 
 func (x *AppendPages) Reset() {
 	*x = AppendPages{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1381,7 @@ func (x *AppendPages) String() string {
 func (*AppendPages) ProtoMessage() {}
 
 func (x *AppendPages) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1394,7 @@ func (x *AppendPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendPages.ProtoReflect.Descriptor instead.
 func (*AppendPages) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppendPages) GetLastPage() uint64 {
@@ -1352,7 +1431,7 @@ type ResetInbox struct {
 
 func (x *ResetInbox) Reset() {
 	*x = ResetInbox{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1443,7 @@ func (x *ResetInbox) String() string {
 func (*ResetInbox) ProtoMessage() {}
 
 func (x *ResetInbox) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1456,7 @@ func (x *ResetInbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetInbox.ProtoReflect.Descriptor instead.
 func (*ResetInbox) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResetInbox) GetLastPage() uint64 {
@@ -1413,7 +1492,7 @@ type ReleasePages struct {
 
 func (x *ReleasePages) Reset() {
 	*x = ReleasePages{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1504,7 @@ func (x *ReleasePages) String() string {
 func (*ReleasePages) ProtoMessage() {}
 
 func (x *ReleasePages) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1517,7 @@ func (x *ReleasePages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasePages.ProtoReflect.Descriptor instead.
 func (*ReleasePages) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleasePages) GetFinishedPage() uint64 {
@@ -1483,7 +1562,7 @@ type PageSlice struct {
 
 func (x *PageSlice) Reset() {
 	*x = PageSlice{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1574,7 @@ func (x *PageSlice) String() string {
 func (*PageSlice) ProtoMessage() {}
 
 func (x *PageSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1587,7 @@ func (x *PageSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageSlice.ProtoReflect.Descriptor instead.
 func (*PageSlice) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PageSlice) GetPage() uint64 {
@@ -1572,7 +1651,7 @@ type OmittedVersions struct {
 
 func (x *OmittedVersions) Reset() {
 	*x = OmittedVersions{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1663,7 @@ func (x *OmittedVersions) String() string {
 func (*OmittedVersions) ProtoMessage() {}
 
 func (x *OmittedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1676,7 @@ func (x *OmittedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmittedVersions.ProtoReflect.Descriptor instead.
 func (*OmittedVersions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OmittedVersions) GetDigests() []uint64 {
@@ -1618,7 +1697,7 @@ type RecordOmissions struct {
 
 func (x *RecordOmissions) Reset() {
 	*x = RecordOmissions{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1709,7 @@ func (x *RecordOmissions) String() string {
 func (*RecordOmissions) ProtoMessage() {}
 
 func (x *RecordOmissions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1722,7 @@ func (x *RecordOmissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordOmissions.ProtoReflect.Descriptor instead.
 func (*RecordOmissions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordOmissions) GetPage() uint64 {
@@ -1673,7 +1752,7 @@ type OpenPrefetch struct {
 
 func (x *OpenPrefetch) Reset() {
 	*x = OpenPrefetch{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1764,7 @@ func (x *OpenPrefetch) String() string {
 func (*OpenPrefetch) ProtoMessage() {}
 
 func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1777,7 @@ func (x *OpenPrefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPrefetch.ProtoReflect.Descriptor instead.
 func (*OpenPrefetch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenPrefetch) GetContentId() []byte {
@@ -1736,7 +1815,7 @@ type CopyTarget struct {
 
 func (x *CopyTarget) Reset() {
 	*x = CopyTarget{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1827,7 @@ func (x *CopyTarget) String() string {
 func (*CopyTarget) ProtoMessage() {}
 
 func (x *CopyTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1840,7 @@ func (x *CopyTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTarget.ProtoReflect.Descriptor instead.
 func (*CopyTarget) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopyTarget) GetPage() uint64 {
@@ -1804,7 +1883,7 @@ type MergeRereads struct {
 
 func (x *MergeRereads) Reset() {
 	*x = MergeRereads{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1895,7 @@ func (x *MergeRereads) String() string {
 func (*MergeRereads) ProtoMessage() {}
 
 func (x *MergeRereads) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1908,7 @@ func (x *MergeRereads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRereads.ProtoReflect.Descriptor instead.
 func (*MergeRereads) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MergeRereads) GetChanges() [][]byte {
@@ -1855,7 +1934,7 @@ type SealCopy struct {
 
 func (x *SealCopy) Reset() {
 	*x = SealCopy{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1946,7 @@ func (x *SealCopy) String() string {
 func (*SealCopy) ProtoMessage() {}
 
 func (x *SealCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1959,7 @@ func (x *SealCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealCopy.ProtoReflect.Descriptor instead.
 func (*SealCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SealCopy) GetTarget() *CopyTarget {
@@ -1930,7 +2009,7 @@ type DropCopies struct {
 
 func (x *DropCopies) Reset() {
 	*x = DropCopies{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2021,7 @@ func (x *DropCopies) String() string {
 func (*DropCopies) ProtoMessage() {}
 
 func (x *DropCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2034,7 @@ func (x *DropCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
 func (*DropCopies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropCopies) GetVersions() []*VersionKey {
@@ -1984,7 +2063,7 @@ type ResolveDiverged struct {
 
 func (x *ResolveDiverged) Reset() {
 	*x = ResolveDiverged{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2075,7 @@ func (x *ResolveDiverged) String() string {
 func (*ResolveDiverged) ProtoMessage() {}
 
 func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2088,7 @@ func (x *ResolveDiverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveDiverged.ProtoReflect.Descriptor instead.
 func (*ResolveDiverged) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResolveDiverged) GetVersions() []*VersionKey {
@@ -2051,7 +2130,7 @@ type LinkQuery struct {
 
 func (x *LinkQuery) Reset() {
 	*x = LinkQuery{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2142,7 @@ func (x *LinkQuery) String() string {
 func (*LinkQuery) ProtoMessage() {}
 
 func (x *LinkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2155,7 @@ func (x *LinkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkQuery.ProtoReflect.Descriptor instead.
 func (*LinkQuery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LinkQuery) GetOperation() isLinkQuery_Operation {
@@ -2183,7 +2262,7 @@ type LinkQuery_ListRemovedImports struct {
 }
 
 type LinkQuery_GetAppliedState struct {
-	// Returns applied_page, applied_change_count and next_key. From cluster version 6.
+	// Returns applied_page, applied_change_count, unconfirmed_sequence and next_key. From cluster version 6.
 	GetAppliedState *ListLinkRecords `protobuf:"bytes,810,opt,name=get_applied_state,json=getAppliedState,proto3,oneof"`
 }
 
@@ -2213,7 +2292,7 @@ type ListLinkRecords struct {
 
 func (x *ListLinkRecords) Reset() {
 	*x = ListLinkRecords{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2304,7 @@ func (x *ListLinkRecords) String() string {
 func (*ListLinkRecords) ProtoMessage() {}
 
 func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2317,7 @@ func (x *ListLinkRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinkRecords.ProtoReflect.Descriptor instead.
 func (*ListLinkRecords) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLinkRecords) GetStartSuffix() []byte {
@@ -2268,7 +2347,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2359,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2372,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyState) GetNeedsContent() bool {
@@ -2327,7 +2406,7 @@ type ListedCopy struct {
 
 func (x *ListedCopy) Reset() {
 	*x = ListedCopy{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2418,7 @@ func (x *ListedCopy) String() string {
 func (*ListedCopy) ProtoMessage() {}
 
 func (x *ListedCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2431,7 @@ func (x *ListedCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedCopy.ProtoReflect.Descriptor instead.
 func (*ListedCopy) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListedCopy) GetVersion() *VersionKey {
@@ -2383,7 +2462,7 @@ type DivergedVersion struct {
 
 func (x *DivergedVersion) Reset() {
 	*x = DivergedVersion{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2474,7 @@ func (x *DivergedVersion) String() string {
 func (*DivergedVersion) ProtoMessage() {}
 
 func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2487,7 @@ func (x *DivergedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedVersion.ProtoReflect.Descriptor instead.
 func (*DivergedVersion) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DivergedVersion) GetVersion() *VersionKey {
@@ -2463,15 +2542,16 @@ type LinkResult struct {
 	// Each is a VersionTrace.removed_import.
 	RemovedImports [][]byte `protobuf:"bytes,776,rep,name=removed_imports,json=removedImports,proto3" json:"removed_imports,omitempty"`
 	// As in the range's BucketConfig.
-	AppliedPage        uint64 `protobuf:"varint,810,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
-	AppliedChangeCount int64  `protobuf:"varint,811,opt,name=applied_change_count,json=appliedChangeCount,proto3" json:"applied_change_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	AppliedPage         uint64 `protobuf:"varint,810,opt,name=applied_page,json=appliedPage,proto3" json:"applied_page,omitempty"`
+	AppliedChangeCount  int64  `protobuf:"varint,811,opt,name=applied_change_count,json=appliedChangeCount,proto3" json:"applied_change_count,omitempty"`
+	UnconfirmedSequence uint64 `protobuf:"varint,812,opt,name=unconfirmed_sequence,json=unconfirmedSequence,proto3" json:"unconfirmed_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LinkResult) Reset() {
 	*x = LinkResult{}
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2563,7 @@ func (x *LinkResult) String() string {
 func (*LinkResult) ProtoMessage() {}
 
 func (x *LinkResult) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2576,7 @@ func (x *LinkResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResult.ProtoReflect.Descriptor instead.
 func (*LinkResult) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{27}
+	return file_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LinkResult) GetControl() *LinkControl {
@@ -2583,6 +2663,13 @@ func (x *LinkResult) GetAppliedChangeCount() int64 {
 	return 0
 }
 
+func (x *LinkResult) GetUnconfirmedSequence() uint64 {
+	if x != nil {
+		return x.UnconfirmedSequence
+	}
+	return 0
+}
+
 // PrimaryState accompanies a version of a primary.
 type PrimaryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2599,7 +2686,7 @@ type PrimaryState struct {
 
 func (x *PrimaryState) Reset() {
 	*x = PrimaryState{}
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2698,7 @@ func (x *PrimaryState) String() string {
 func (*PrimaryState) ProtoMessage() {}
 
 func (x *PrimaryState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2711,7 @@ func (x *PrimaryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryState.ProtoReflect.Descriptor instead.
 func (*PrimaryState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{28}
+	return file_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PrimaryState) GetEpoch() uint32 {
@@ -2662,13 +2749,15 @@ type ReplicaState struct {
 	// As in Link.
 	IsComplete     bool   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	RecoveryNumber uint64 `protobuf:"varint,3,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The range has a BucketConfig.unconfirmed_sequence.
+	IsUnconfirmed bool `protobuf:"varint,810,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_link_proto_msgTypes[29]
+	mi := &file_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2769,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[29]
+	mi := &file_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2782,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{29}
+	return file_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaState) GetAppliedPage() uint64 {
@@ -2717,6 +2806,13 @@ func (x *ReplicaState) GetRecoveryNumber() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
@@ -2724,7 +2820,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"link.proto\x12\n" +
 	"rangestore\x1a\n" +
-	"feed.proto\x1a\fimport.proto\"\xf0\x03\n" +
+	"feed.proto\x1a\fimport.proto\"\xbc\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12(\n" +
@@ -2742,8 +2838,12 @@ const file_link_proto_rawDesc = "" +
 	"peer_epoch\x18\v \x01(\rR\tpeerEpoch\x12 \n" +
 	"\vdemotion_id\x18\x96\x06 \x01(\x06R\n" +
 	"demotionId\x12.\n" +
-	"\x13lost_dates_until_us\x18\x97\x06 \x01(\x03R\x10lostDatesUntilUs\x12+\n" +
-	"\x06import\x18\x85\x06 \x01(\v2\x12.rangestore.ImportR\x06import\"}\n" +
+	"\x13lost_dates_until_us\x18\x97\x06 \x01(\x03R\x10lostDatesUntilUs\x12J\n" +
+	"\x11pending_promotion\x18\xaa\x06 \x01(\v2\x1c.rangestore.PendingPromotionR\x10pendingPromotion\x12+\n" +
+	"\x06import\x18\x85\x06 \x01(\v2\x12.rangestore.ImportR\x06import\"]\n" +
+	"\x10PendingPromotion\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x123\n" +
+	"\tpromotion\x18\x02 \x01(\v2\x15.rangestore.PromotionR\tpromotion\"}\n" +
 	"\n" +
 	"LinkChange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12,\n" +
@@ -2802,7 +2902,7 @@ const file_link_proto_rawDesc = "" +
 	"\x0fsince_uptime_us\x18\x02 \x01(\x03R\rsinceUptimeUs\x12;\n" +
 	"\fpending_etag\x18\x96\x06 \x01(\v2\x17.rangestore.PendingETagR\vpendingEtag\x12+\n" +
 	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x123\n" +
-	"\x15source_uncertainty_us\x18\xaa\x06 \x01(\x03R\x13sourceUncertaintyUs\"\xf1\x06\n" +
+	"\x15source_uncertainty_us\x18\xaa\x06 \x01(\x03R\x13sourceUncertaintyUs\"\x99\a\n" +
 	"\vLinkCommand\x12<\n" +
 	"\fappend_pages\x18\x01 \x01(\v2\x17.rangestore.AppendPagesH\x00R\vappendPages\x129\n" +
 	"\vreset_inbox\x18\x02 \x01(\v2\x16.rangestore.ResetInboxH\x00R\n" +
@@ -2821,7 +2921,8 @@ const file_link_proto_rawDesc = "" +
 	"\ropen_prefetch\x18\v \x01(\v2\x18.rangestore.OpenPrefetchH\x00R\fopenPrefetch\x12@\n" +
 	"\rmerge_rereads\x18\xe7\x05 \x01(\v2\x18.rangestore.MergeRereadsH\x00R\fmergeRereads\x12=\n" +
 	"\frecord_skips\x18\x85\x06 \x01(\v2\x17.rangestore.RecordSkipsH\x00R\vrecordSkips\x12I\n" +
-	"\x10record_omissions\x18\xaa\x06 \x01(\v2\x1b.rangestore.RecordOmissionsH\x00R\x0frecordOmissionsB\v\n" +
+	"\x10record_omissions\x18\xaa\x06 \x01(\v2\x1b.rangestore.RecordOmissionsH\x00R\x0frecordOmissions\x12&\n" +
+	"\rconfirm_range\x18\xab\x06 \x01(\x04H\x00R\fconfirmRangeB\v\n" +
 	"\toperation\"o\n" +
 	"\vAppendPages\x12\x1b\n" +
 	"\tlast_page\x18\x01 \x01(\x04R\blastPage\x12+\n" +
@@ -2908,7 +3009,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1a.rangestore.DivergedRecordR\x06record\x12\x17\n" +
 	"\ais_null\x18\x03 \x01(\bR\x06isNull\x12\x1b\n" +
 	"\tis_latest\x18\x04 \x01(\bR\bisLatest\x12+\n" +
-	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xc4\x04\n" +
+	"\x12lock_end_uptime_us\x18\x05 \x01(\x03R\x0flockEndUptimeUs\"\xf8\x04\n" +
 	"\n" +
 	"LinkResult\x121\n" +
 	"\acontrol\x18\x01 \x01(\v2\x17.rangestore.LinkControlR\acontrol\x12)\n" +
@@ -2924,17 +3025,19 @@ const file_link_proto_rawDesc = "" +
 	"\x10skipped_versions\x18\x85\x06 \x03(\v2\x1a.rangestore.SkippedVersionR\x0fskippedVersions\x12(\n" +
 	"\x0fremoved_imports\x18\x88\x06 \x03(\fR\x0eremovedImports\x12\"\n" +
 	"\fapplied_page\x18\xaa\x06 \x01(\x04R\vappliedPage\x121\n" +
-	"\x14applied_change_count\x18\xab\x06 \x01(\x03R\x12appliedChangeCount\"\x93\x01\n" +
+	"\x14applied_change_count\x18\xab\x06 \x01(\x03R\x12appliedChangeCount\x122\n" +
+	"\x14unconfirmed_sequence\x18\xac\x06 \x01(\x04R\x13unconfirmedSequence\"\x93\x01\n" +
 	"\fPrimaryState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12$\n" +
 	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\x12)\n" +
 	"\x10commit_uptime_us\x18\x97\x06 \x01(\x03R\x0ecommitUptimeUs\x12\x1c\n" +
-	"\tis_fenced\x18\x96\x06 \x01(\bR\bisFenced\"{\n" +
+	"\tis_fenced\x18\x96\x06 \x01(\bR\bisFenced\"\xa3\x01\n" +
 	"\fReplicaState\x12!\n" +
 	"\fapplied_page\x18\x01 \x01(\x04R\vappliedPage\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12'\n" +
-	"\x0frecovery_number\x18\x03 \x01(\x04R\x0erecoveryNumber*}\n" +
+	"\x0frecovery_number\x18\x03 \x01(\x04R\x0erecoveryNumber\x12&\n" +
+	"\x0eis_unconfirmed\x18\xaa\x06 \x01(\bR\risUnconfirmed*}\n" +
 	"\bLinkRole\x12\x12\n" +
 	"\x0eLINK_ROLE_NONE\x10\x00\x12\x15\n" +
 	"\x11LINK_ROLE_PRIMARY\x10\x01\x12\x17\n" +
@@ -2965,98 +3068,101 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_link_proto_goTypes = []any{
-	(LinkRole)(0),           // 0: rangestore.LinkRole
-	(DivergenceReason)(0),   // 1: rangestore.DivergenceReason
-	(Resolution)(0),         // 2: rangestore.Resolution
-	(*Link)(nil),            // 3: rangestore.Link
-	(*LinkChange)(nil),      // 4: rangestore.LinkChange
-	(*Promotion)(nil),       // 5: rangestore.Promotion
-	(*LinkControl)(nil),     // 6: rangestore.LinkControl
-	(*VersionKey)(nil),      // 7: rangestore.VersionKey
-	(*InboxPage)(nil),       // 8: rangestore.InboxPage
-	(*CopyRecord)(nil),      // 9: rangestore.CopyRecord
-	(*PendingETag)(nil),     // 10: rangestore.PendingETag
-	(*DivergedRecord)(nil),  // 11: rangestore.DivergedRecord
-	(*LinkCommand)(nil),     // 12: rangestore.LinkCommand
-	(*AppendPages)(nil),     // 13: rangestore.AppendPages
-	(*ResetInbox)(nil),      // 14: rangestore.ResetInbox
-	(*ReleasePages)(nil),    // 15: rangestore.ReleasePages
-	(*PageSlice)(nil),       // 16: rangestore.PageSlice
-	(*OmittedVersions)(nil), // 17: rangestore.OmittedVersions
-	(*RecordOmissions)(nil), // 18: rangestore.RecordOmissions
-	(*OpenPrefetch)(nil),    // 19: rangestore.OpenPrefetch
-	(*CopyTarget)(nil),      // 20: rangestore.CopyTarget
-	(*MergeRereads)(nil),    // 21: rangestore.MergeRereads
-	(*SealCopy)(nil),        // 22: rangestore.SealCopy
-	(*DropCopies)(nil),      // 23: rangestore.DropCopies
-	(*ResolveDiverged)(nil), // 24: rangestore.ResolveDiverged
-	(*LinkQuery)(nil),       // 25: rangestore.LinkQuery
-	(*ListLinkRecords)(nil), // 26: rangestore.ListLinkRecords
-	(*CopyState)(nil),       // 27: rangestore.CopyState
-	(*ListedCopy)(nil),      // 28: rangestore.ListedCopy
-	(*DivergedVersion)(nil), // 29: rangestore.DivergedVersion
-	(*LinkResult)(nil),      // 30: rangestore.LinkResult
-	(*PrimaryState)(nil),    // 31: rangestore.PrimaryState
-	(*ReplicaState)(nil),    // 32: rangestore.ReplicaState
-	(*Import)(nil),          // 33: rangestore.Import
-	(*FeedPosition)(nil),    // 34: rangestore.FeedPosition
-	(*RecordSkips)(nil),     // 35: rangestore.RecordSkips
-	(*ListSkips)(nil),       // 36: rangestore.ListSkips
-	(*SkippedVersion)(nil),  // 37: rangestore.SkippedVersion
+	(LinkRole)(0),            // 0: rangestore.LinkRole
+	(DivergenceReason)(0),    // 1: rangestore.DivergenceReason
+	(Resolution)(0),          // 2: rangestore.Resolution
+	(*Link)(nil),             // 3: rangestore.Link
+	(*PendingPromotion)(nil), // 4: rangestore.PendingPromotion
+	(*LinkChange)(nil),       // 5: rangestore.LinkChange
+	(*Promotion)(nil),        // 6: rangestore.Promotion
+	(*LinkControl)(nil),      // 7: rangestore.LinkControl
+	(*VersionKey)(nil),       // 8: rangestore.VersionKey
+	(*InboxPage)(nil),        // 9: rangestore.InboxPage
+	(*CopyRecord)(nil),       // 10: rangestore.CopyRecord
+	(*PendingETag)(nil),      // 11: rangestore.PendingETag
+	(*DivergedRecord)(nil),   // 12: rangestore.DivergedRecord
+	(*LinkCommand)(nil),      // 13: rangestore.LinkCommand
+	(*AppendPages)(nil),      // 14: rangestore.AppendPages
+	(*ResetInbox)(nil),       // 15: rangestore.ResetInbox
+	(*ReleasePages)(nil),     // 16: rangestore.ReleasePages
+	(*PageSlice)(nil),        // 17: rangestore.PageSlice
+	(*OmittedVersions)(nil),  // 18: rangestore.OmittedVersions
+	(*RecordOmissions)(nil),  // 19: rangestore.RecordOmissions
+	(*OpenPrefetch)(nil),     // 20: rangestore.OpenPrefetch
+	(*CopyTarget)(nil),       // 21: rangestore.CopyTarget
+	(*MergeRereads)(nil),     // 22: rangestore.MergeRereads
+	(*SealCopy)(nil),         // 23: rangestore.SealCopy
+	(*DropCopies)(nil),       // 24: rangestore.DropCopies
+	(*ResolveDiverged)(nil),  // 25: rangestore.ResolveDiverged
+	(*LinkQuery)(nil),        // 26: rangestore.LinkQuery
+	(*ListLinkRecords)(nil),  // 27: rangestore.ListLinkRecords
+	(*CopyState)(nil),        // 28: rangestore.CopyState
+	(*ListedCopy)(nil),       // 29: rangestore.ListedCopy
+	(*DivergedVersion)(nil),  // 30: rangestore.DivergedVersion
+	(*LinkResult)(nil),       // 31: rangestore.LinkResult
+	(*PrimaryState)(nil),     // 32: rangestore.PrimaryState
+	(*ReplicaState)(nil),     // 33: rangestore.ReplicaState
+	(*Import)(nil),           // 34: rangestore.Import
+	(*FeedPosition)(nil),     // 35: rangestore.FeedPosition
+	(*RecordSkips)(nil),      // 36: rangestore.RecordSkips
+	(*ListSkips)(nil),        // 37: rangestore.ListSkips
+	(*SkippedVersion)(nil),   // 38: rangestore.SkippedVersion
 }
 var file_link_proto_depIdxs = []int32{
 	0,  // 0: rangestore.Link.role:type_name -> rangestore.LinkRole
-	5,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
-	33, // 2: rangestore.Link.import:type_name -> rangestore.Import
-	3,  // 3: rangestore.LinkChange.expected:type_name -> rangestore.Link
-	3,  // 4: rangestore.LinkChange.link:type_name -> rangestore.Link
-	34, // 5: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
-	7,  // 6: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
-	17, // 7: rangestore.InboxPage.omitted_versions:type_name -> rangestore.OmittedVersions
-	1,  // 8: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
-	10, // 9: rangestore.DivergedRecord.pending_etag:type_name -> rangestore.PendingETag
-	13, // 10: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
-	14, // 11: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
-	15, // 12: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
-	7,  // 13: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
-	16, // 14: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
-	22, // 15: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
-	16, // 16: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
-	23, // 17: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
-	24, // 18: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
-	19, // 19: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
-	21, // 20: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
-	35, // 21: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
-	18, // 22: rangestore.LinkCommand.record_omissions:type_name -> rangestore.RecordOmissions
-	8,  // 23: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
-	17, // 24: rangestore.PageSlice.omitted_versions:type_name -> rangestore.OmittedVersions
-	17, // 25: rangestore.RecordOmissions.omitted_versions:type_name -> rangestore.OmittedVersions
-	20, // 26: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
-	7,  // 27: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
-	7,  // 28: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
-	2,  // 29: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
-	26, // 30: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
-	26, // 31: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
-	36, // 32: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
-	26, // 33: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
-	26, // 34: rangestore.LinkQuery.get_applied_state:type_name -> rangestore.ListLinkRecords
-	7,  // 35: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
-	9,  // 36: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
-	7,  // 37: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
-	11, // 38: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
-	6,  // 39: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
-	8,  // 40: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
-	27, // 41: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
-	28, // 42: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
-	29, // 43: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
-	37, // 44: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 1: rangestore.Link.promotion:type_name -> rangestore.Promotion
+	4,  // 2: rangestore.Link.pending_promotion:type_name -> rangestore.PendingPromotion
+	34, // 3: rangestore.Link.import:type_name -> rangestore.Import
+	6,  // 4: rangestore.PendingPromotion.promotion:type_name -> rangestore.Promotion
+	3,  // 5: rangestore.LinkChange.expected:type_name -> rangestore.Link
+	3,  // 6: rangestore.LinkChange.link:type_name -> rangestore.Link
+	35, // 7: rangestore.Promotion.start_position:type_name -> rangestore.FeedPosition
+	8,  // 8: rangestore.LinkControl.skipped_versions:type_name -> rangestore.VersionKey
+	18, // 9: rangestore.InboxPage.omitted_versions:type_name -> rangestore.OmittedVersions
+	1,  // 10: rangestore.DivergedRecord.reason:type_name -> rangestore.DivergenceReason
+	11, // 11: rangestore.DivergedRecord.pending_etag:type_name -> rangestore.PendingETag
+	14, // 12: rangestore.LinkCommand.append_pages:type_name -> rangestore.AppendPages
+	15, // 13: rangestore.LinkCommand.reset_inbox:type_name -> rangestore.ResetInbox
+	16, // 14: rangestore.LinkCommand.release_pages:type_name -> rangestore.ReleasePages
+	8,  // 15: rangestore.LinkCommand.skip_version:type_name -> rangestore.VersionKey
+	17, // 16: rangestore.LinkCommand.prepare_page:type_name -> rangestore.PageSlice
+	23, // 17: rangestore.LinkCommand.seal_copy:type_name -> rangestore.SealCopy
+	17, // 18: rangestore.LinkCommand.apply_page:type_name -> rangestore.PageSlice
+	24, // 19: rangestore.LinkCommand.drop_copies:type_name -> rangestore.DropCopies
+	25, // 20: rangestore.LinkCommand.resolve_diverged:type_name -> rangestore.ResolveDiverged
+	20, // 21: rangestore.LinkCommand.open_prefetch:type_name -> rangestore.OpenPrefetch
+	22, // 22: rangestore.LinkCommand.merge_rereads:type_name -> rangestore.MergeRereads
+	36, // 23: rangestore.LinkCommand.record_skips:type_name -> rangestore.RecordSkips
+	19, // 24: rangestore.LinkCommand.record_omissions:type_name -> rangestore.RecordOmissions
+	9,  // 25: rangestore.AppendPages.pages:type_name -> rangestore.InboxPage
+	18, // 26: rangestore.PageSlice.omitted_versions:type_name -> rangestore.OmittedVersions
+	18, // 27: rangestore.RecordOmissions.omitted_versions:type_name -> rangestore.OmittedVersions
+	21, // 28: rangestore.SealCopy.target:type_name -> rangestore.CopyTarget
+	8,  // 29: rangestore.DropCopies.versions:type_name -> rangestore.VersionKey
+	8,  // 30: rangestore.ResolveDiverged.versions:type_name -> rangestore.VersionKey
+	2,  // 31: rangestore.ResolveDiverged.resolution:type_name -> rangestore.Resolution
+	27, // 32: rangestore.LinkQuery.list_copies:type_name -> rangestore.ListLinkRecords
+	27, // 33: rangestore.LinkQuery.list_diverged:type_name -> rangestore.ListLinkRecords
+	37, // 34: rangestore.LinkQuery.list_skips:type_name -> rangestore.ListSkips
+	27, // 35: rangestore.LinkQuery.list_removed_imports:type_name -> rangestore.ListLinkRecords
+	27, // 36: rangestore.LinkQuery.get_applied_state:type_name -> rangestore.ListLinkRecords
+	8,  // 37: rangestore.ListedCopy.version:type_name -> rangestore.VersionKey
+	10, // 38: rangestore.ListedCopy.record:type_name -> rangestore.CopyRecord
+	8,  // 39: rangestore.DivergedVersion.version:type_name -> rangestore.VersionKey
+	12, // 40: rangestore.DivergedVersion.record:type_name -> rangestore.DivergedRecord
+	7,  // 41: rangestore.LinkResult.control:type_name -> rangestore.LinkControl
+	9,  // 42: rangestore.LinkResult.page:type_name -> rangestore.InboxPage
+	28, // 43: rangestore.LinkResult.copy_states:type_name -> rangestore.CopyState
+	29, // 44: rangestore.LinkResult.copies:type_name -> rangestore.ListedCopy
+	30, // 45: rangestore.LinkResult.diverged_versions:type_name -> rangestore.DivergedVersion
+	38, // 46: rangestore.LinkResult.skipped_versions:type_name -> rangestore.SkippedVersion
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -3066,7 +3172,7 @@ func file_link_proto_init() {
 	}
 	file_feed_proto_init()
 	file_import_proto_init()
-	file_link_proto_msgTypes[9].OneofWrappers = []any{
+	file_link_proto_msgTypes[10].OneofWrappers = []any{
 		(*LinkCommand_AppendPages)(nil),
 		(*LinkCommand_ResetInbox)(nil),
 		(*LinkCommand_ReleasePages)(nil),
@@ -3081,8 +3187,9 @@ func file_link_proto_init() {
 		(*LinkCommand_MergeRereads)(nil),
 		(*LinkCommand_RecordSkips)(nil),
 		(*LinkCommand_RecordOmissions)(nil),
+		(*LinkCommand_ConfirmRange)(nil),
 	}
-	file_link_proto_msgTypes[22].OneofWrappers = []any{
+	file_link_proto_msgTypes[23].OneofWrappers = []any{
 		(*LinkQuery_GetControl)(nil),
 		(*LinkQuery_ReadPageAfter)(nil),
 		(*LinkQuery_ListCopies)(nil),
@@ -3097,7 +3204,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,7 @@ func (m *Link) CloneVT() *Link {
 	r.PeerEpoch = m.PeerEpoch
 	r.DemotionId = m.DemotionId
 	r.LostDatesUntilUs = m.LostDatesUntilUs
+	r.PendingPromotion = m.PendingPromotion.CloneVT()
 	r.Import = m.Import.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -47,6 +48,24 @@ func (m *Link) CloneVT() *Link {
 }
 
 func (m *Link) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PendingPromotion) CloneVT() *PendingPromotion {
+	if m == nil {
+		return (*PendingPromotion)(nil)
+	}
+	r := new(PendingPromotion)
+	r.Epoch = m.Epoch
+	r.Promotion = m.Promotion.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PendingPromotion) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -414,6 +433,15 @@ func (m *LinkCommand_RecordOmissions) CloneVT() isLinkCommand_Operation {
 	}
 	r := new(LinkCommand_RecordOmissions)
 	r.RecordOmissions = m.RecordOmissions.CloneVT()
+	return r
+}
+
+func (m *LinkCommand_ConfirmRange) CloneVT() isLinkCommand_Operation {
+	if m == nil {
+		return (*LinkCommand_ConfirmRange)(nil)
+	}
+	r := new(LinkCommand_ConfirmRange)
+	r.ConfirmRange = m.ConfirmRange
 	return r
 }
 
@@ -900,6 +928,7 @@ func (m *LinkResult) CloneVT() *LinkResult {
 	r.HasDiverged = m.HasDiverged
 	r.AppliedPage = m.AppliedPage
 	r.AppliedChangeCount = m.AppliedChangeCount
+	r.UnconfirmedSequence = m.UnconfirmedSequence
 	if rhs := m.CopyStates; rhs != nil {
 		tmpContainer := make([]*CopyState, len(rhs))
 		for k, v := range rhs {
@@ -986,6 +1015,7 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.AppliedPage = m.AppliedPage
 	r.IsComplete = m.IsComplete
 	r.RecoveryNumber = m.RecoveryNumber
+	r.IsUnconfirmed = m.IsUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1045,11 +1075,36 @@ func (this *Link) EqualVT(that *Link) bool {
 	if this.LostDatesUntilUs != that.LostDatesUntilUs {
 		return false
 	}
+	if !this.PendingPromotion.EqualVT(that.PendingPromotion) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Link) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Link)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PendingPromotion) EqualVT(that *PendingPromotion) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if !this.Promotion.EqualVT(that.Promotion) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PendingPromotion) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PendingPromotion)
 	if !ok {
 		return false
 	}
@@ -1695,6 +1750,23 @@ func (this *LinkCommand_RecordOmissions) EqualVT(thatIface isLinkCommand_Operati
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *LinkCommand_ConfirmRange) EqualVT(thatIface isLinkCommand_Operation) bool {
+	that, ok := thatIface.(*LinkCommand_ConfirmRange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ConfirmRange != that.ConfirmRange {
+		return false
 	}
 	return true
 }
@@ -2459,6 +2531,9 @@ func (this *LinkResult) EqualVT(that *LinkResult) bool {
 	if this.AppliedChangeCount != that.AppliedChangeCount {
 		return false
 	}
+	if this.UnconfirmedSequence != that.UnconfirmedSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2512,6 +2587,9 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
+	if this.IsUnconfirmed != that.IsUnconfirmed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2551,6 +2629,18 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PendingPromotion != nil {
+		size, err := m.PendingPromotion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.LostDatesUntilUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostDatesUntilUs))
@@ -2652,6 +2742,54 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PendingPromotion) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PendingPromotion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PendingPromotion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Promotion != nil {
+		size, err := m.Promotion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3532,6 +3670,20 @@ func (m *LinkCommand_RecordOmissions) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i--
 		dAtA[i] = 0xd2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *LinkCommand_ConfirmRange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LinkCommand_ConfirmRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmRange))
+	i--
+	dAtA[i] = 0x32
+	i--
+	dAtA[i] = 0xd8
 	return len(dAtA) - i, nil
 }
 func (m *AppendPages) MarshalVT() (dAtA []byte, err error) {
@@ -4650,6 +4802,13 @@ func (m *LinkResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedSequence))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AppliedChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedChangeCount))
 		i--
@@ -4864,6 +5023,18 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
 		i--
@@ -4937,6 +5108,27 @@ func (m *Link) SizeVT() (n int) {
 	}
 	if m.LostDatesUntilUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostDatesUntilUs))
+	}
+	if m.PendingPromotion != nil {
+		l = m.PendingPromotion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PendingPromotion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.Promotion != nil {
+		l = m.Promotion.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5344,6 +5536,15 @@ func (m *LinkCommand_RecordOmissions) SizeVT() (n int) {
 		l = m.RecordOmissions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *LinkCommand_ConfirmRange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmRange))
 	return n
 }
 func (m *AppendPages) SizeVT() (n int) {
@@ -5842,6 +6043,9 @@ func (m *LinkResult) SizeVT() (n int) {
 	if m.AppliedChangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedChangeCount))
 	}
+	if m.UnconfirmedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5882,6 +6086,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 	}
 	if m.RecoveryNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
+	}
+	if m.IsUnconfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6204,6 +6411,148 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingPromotion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingPromotion == nil {
+				m.PendingPromotion = &PendingPromotion{}
+			}
+			if err := m.PendingPromotion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PendingPromotion) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PendingPromotion: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PendingPromotion: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promotion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Promotion == nil {
+				m.Promotion = &Promotion{}
+			}
+			if err := m.Promotion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8239,6 +8588,26 @@ func (m *LinkCommand) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &LinkCommand_RecordOmissions{RecordOmissions: v}
 			}
 			iNdEx = postIndex
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRange", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &LinkCommand_ConfirmRange{ConfirmRange: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11123,6 +11492,25 @@ func (m *LinkResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 812:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedSequence", wireType)
+			}
+			m.UnconfirmedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11360,6 +11748,26 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,8 @@
 //  5. An incomplete bucket releases each page by itself. It becomes complete at the cut that ends a scan of all keys.
 //
 // A range can lose its last commands without a recovery. So the ranges count the changes that they apply, and the control record
-// those that it releases. If the counts disagree, the bucket becomes incomplete, and is scanned; see Replica.HasLostChanges.
+// those that it releases. If the counts disagree, the bucket becomes incomplete, and is scanned; see Replica.CompareCounts.
+// A range that has resumed, or has missed a copy, is unconfirmed, and gateways hold its answers until that comparison.
 //
 // # Imports
 //

@@ -266,7 +266,7 @@ func newTestLink(t *testing.T) *testLink {
 // makeTestLink uses epoch 2, so that the sequences of versions differ from those of their ranges.
 func makeTestLink(t *testing.T) *testLink {
 	l := &testLink{
-		t: t, secondary: newTestRanges(t, 0, &pb.Link{Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: 2}),
+		t: t, secondary: newTestRanges(t, 0, &pb.Link{Role: pb.LinkRole_LINK_ROLE_SECONDARY, Epoch: 2, Peer: "primary"}),
 		primary: &testSource{
 			testRanges:  newTestRanges(t, 1, &pb.Link{Role: pb.LinkRole_LINK_ROLE_PRIMARY, Epoch: 2, Peer: "secondary"}),
 			prepareCall: func() {}, maxScanCount: site.MaxPageChangeCount, isCollected: map[string]bool{},

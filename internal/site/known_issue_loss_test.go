@@ -24,16 +24,3 @@ func TestKnownIssueLostVersionFromAheadOfTheTimeStaysCurrent(t *testing.T) {
 	require.True(t, isLaterWriteCurrent(0))
 	knownissue.RequireSymptom(t, !isLaterWriteCurrent(120*second), "a secondary prefers a lost version to a later write of its restored primary")
 }
-
-func TestKnownIssueSecondaryIsReadableUntilItFindsALoss(t *testing.T) {
-	l := newTestLink(t)
-	l.secondary.SplitRange(makeKey("m"))
-	require.NoError(t, l.pullChanges())
-	restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
-	l.primary.putVersion("unwitnessed", nil)
-	require.NoError(t, l.pullChanges())
-	restoreRecords()
-	l.secondary.resumeRanges()
-	result := l.secondary.getObject("unwitnessed", nil)
-	knownissue.RequireSymptom(t, result.Version == nil && result.Replica.GetIsComplete(), "a range that has lost a version answers as a complete secondary")
-}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -32,6 +35,13 @@ func (r Replica) recordOmissions(ctx context.Context, p *page, omissions []omiss
 type appliedState struct {
 	highestPage uint64
 	changeCount int64
+	unconfirmed []unconfirmedRange
+}
+
+// unconfirmedRange may have lost changes. Gateways hold its answers.
+type unconfirmedRange struct {
+	startKey keys.RangeKey
+	sequence uint64
 }
 
 // sumAppliedStates returns the zero value below cluster version 6.
@@ -42,7 +52,12 @@ func (r Replica) sumAppliedStates(ctx context.Context) (sum appliedState, _ erro
 	makeQuery := func(request *pb.ListLinkRecords) *pb.LinkQuery {
 		return &pb.LinkQuery{Operation: &pb.LinkQuery_GetAppliedState{GetAppliedState: request}}
 	}
-	err := r.visitRecords(ctx, keys.GetBucketSpan(r.BucketID), makeQuery, func(result *pb.LinkResult) error {
+	remaining := keys.GetBucketSpan(r.BucketID)
+	err := r.visitRecords(ctx, remaining, makeQuery, func(result *pb.LinkResult) error {
+		if result.UnconfirmedSequence != 0 {
+			sum.unconfirmed = append(sum.unconfirmed, unconfirmedRange{remaining.Start, result.UnconfirmedSequence})
+		}
+		remaining.Start = result.NextKey
 		sum.highestPage, sum.changeCount = max(sum.highestPage, result.AppliedPage), sum.changeCount+result.AppliedChangeCount
 		return nil
 	})
@@ -60,25 +75,70 @@ func (c controlRecord) hasCountOffset() bool {
 	return c.cursor.Position != nil || c.cursor.Import != nil && !c.cursor.Import.IsReread
 }
 
-// HasLostChanges reports whether the ranges lack a change that the inbox has finished, or have one that it has not released.
-// A concurrent release can hide that, but not cause it. It stays true until the inbox is closed, or an import begins a pass. The result is
-// false for an inbox that PrepareInbox is going to reset under recoveryNumber.
-func (r Replica) HasLostChanges(ctx context.Context, recoveryNumber uint64) (bool, error) {
+// CountComparison is the result of CompareCounts.
+type CountComparison struct {
+	// HasLoss means that the ranges lack a change that the inbox has finished, or have one that it has not released.
+	// It stays true until the inbox is closed, or an import begins a pass.
+	HasLoss bool
+	// mayHideLoss means that a release or a reset was concurrent. Those cannot cause HasLoss.
+	mayHideLoss bool
+	unconfirmed []unconfirmedRange
+}
+
+// NeedsConfirmation reports whether the caller should stop its Puller, and call ConfirmRanges.
+func (c CountComparison) NeedsConfirmation() bool { return c.HasLoss || len(c.unconfirmed) > 0 }
+
+// CompareCounts finds no loss in an inbox that PrepareInbox is going to reset under recoveryNumber.
+func (r Replica) CompareCounts(ctx context.Context, recoveryNumber uint64) (comparison CountComparison, _ error) {
 	if !r.countsChanges() {
-		return false, nil
+		return comparison, nil
 	}
 	before, err := r.readControl(ctx)
-	if err != nil || !before.hasCountOffset() || before.cursor.RecoveryNumber != recoveryNumber {
-		return false, err
+	if err != nil {
+		return comparison, err
 	}
 	applied, err := r.sumAppliedStates(ctx)
-	changeCount := applied.changeCount - before.cursor.ChangeCountOffset
-	if err != nil || changeCount == before.progress.ChangeCount && applied.highestPage <= before.ReleasedPage {
-		return false, err
+	if err != nil {
+		return comparison, err
 	}
 	after, err := r.readControl(ctx)
-	if err != nil || !after.hasCountOffset() || after.cursor.ChangeCountOffset != before.cursor.ChangeCountOffset {
+	if err != nil {
+		return comparison, err
+	}
+	comparison = CountComparison{mayHideLoss: after.ReleasedPage != before.FinishedPage, unconfirmed: applied.unconfirmed}
+	if offset := before.cursor.ChangeCountOffset; before.hasCountOffset() && before.cursor.RecoveryNumber == recoveryNumber &&
+		after.hasCountOffset() && after.cursor.ChangeCountOffset == offset {
+		changeCount := applied.changeCount - offset
+		comparison.HasLoss = changeCount < before.progress.ChangeCount || changeCount > after.released.ChangeCount || applied.highestPage > after.ReleasedPage
+	}
+	return comparison, nil
+}
+
+// HasLostChanges returns CountComparison.HasLoss.
+func (r Replica) HasLostChanges(ctx context.Context, recoveryNumber uint64) (bool, error) {
+	comparison, err := r.CompareCounts(ctx, recoveryNumber)
+	return comparison.HasLoss, err
+}
+
+// ConfirmRanges finishes the released pages, and lets the ranges answer again unless it finds a loss. It fails if another release could hide one.
+func (r Replica) ConfirmRanges(ctx context.Context, recoveryNumber uint64) (hasLoss bool, _ error) {
+	if _, _, err := r.finishRelease(ctx); err != nil {
 		return false, err
 	}
-	return changeCount < before.progress.ChangeCount || changeCount > after.released.ChangeCount || applied.highestPage > after.ReleasedPage, nil
+	comparison, err := r.CompareCounts(ctx, recoveryNumber)
+	if err != nil || comparison.HasLoss {
+		return comparison.HasLoss, err
+	}
+	if comparison.mayHideLoss {
+		return false, object.NewError(object.Conflict, "another puller has changed the inbox during the comparison of the change counts")
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelCommands)
+	for _, unconfirmed := range comparison.unconfirmed {
+		group.Go(func() error {
+			_, err := r.proposeCommand(ctx, unconfirmed.startKey, &pb.LinkCommand{Operation: &pb.LinkCommand_ConfirmRange{ConfirmRange: unconfirmed.sequence}})
+			return err
+		})
+	}
+	return false, group.Wait()
 }

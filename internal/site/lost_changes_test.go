@@ -115,6 +115,51 @@ func TestCopyThatIsLostBeforeItsPageIsAppliedCountsAsALoss(t *testing.T) {
 	require.Equal(t, l.primary.describeVersions(), l.secondary.describeVersions())
 }
 
+func (l *testLink) confirmRanges() (hasLoss bool) {
+	hasLoss, err := l.replica.ConfirmRanges(l.t.Context(), 0)
+	require.NoError(l.t, err)
+	return hasLoss
+}
+
+func TestResumedRangeOfASecondaryIsUnconfirmedUntilItIsKnownToHaveItsChanges(t *testing.T) {
+	l := newTestLink(t)
+	isUnconfirmed := func(key string) bool { return l.secondary.getObject(key, nil).Replica.IsUnconfirmed }
+	l.secondary.SplitRange(makeKey("m"))
+	require.NoError(t, l.pullChanges())
+	restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
+	l.primary.putVersion("unwitnessed", nil)
+	require.NoError(t, l.pullChanges())
+	require.False(t, isUnconfirmed("unwitnessed"))
+
+	l.secondary.resumeRanges()
+	l.secondary.publishConfig()
+	l.secondary.SplitRange(makeKey("c"))
+	require.True(t, isUnconfirmed("a") && isUnconfirmed("d") && isUnconfirmed("unwitnessed"))
+	require.False(t, l.confirmRanges())
+	require.False(t, isUnconfirmed("a") || isUnconfirmed("d") || isUnconfirmed("unwitnessed"))
+
+	restoreRecords()
+	l.secondary.resumeRanges()
+	require.True(t, l.confirmRanges())
+	require.True(t, isUnconfirmed("unwitnessed"))
+	l.scanAfterLoss()
+	require.False(t, l.confirmRanges())
+	require.False(t, isUnconfirmed("unwitnessed"))
+}
+
+// The ranges have been confirmed, but a former puller releases a page whose copy it had sealed before the resumption.
+func TestRangeThatAppliesAPageWithoutItsCopyIsUnconfirmed(t *testing.T) {
+	l := newTestLink(t)
+	l.secondary.SplitRange(makeKey("m"))
+	require.NoError(t, l.pullChanges())
+	restoreRecords := l.secondary.saveRecords(l.secondary.ListSpans()[1])
+	l.primary.putVersion("unwitnessed", nil)
+	l.pullUntilRelease()
+	restoreRecords()
+	require.NoError(t, l.pullChanges())
+	require.True(t, l.secondary.getObject("unwitnessed", nil).Replica.IsUnconfirmed)
+}
+
 func TestManyOmissionsHideNoLostCopy(t *testing.T) {
 	for _, losesCopy := range []bool{false, true} {
 		t.Run(fmt.Sprint("loses a copy: ", losesCopy), func(t *testing.T) {

@@ -26,7 +26,7 @@ func (t *transaction) reconcileBucket(request *pb.ReconcileBucket) *pb.SystemRes
 		}
 	}
 	if copied != nil && (copied.Generation > recorded.Generation || recorded.State == pb.BucketState_BUCKET_STATE_DELETED) {
-		target.Config, copied.VersionedSinceUs, copied.AppliedPage, copied.AppliedChangeCount = copied, 0, 0, 0
+		target.Config, copied.VersionedSinceUs, copied.AppliedPage, copied.AppliedChangeCount, copied.UnconfirmedSequence = copied, 0, 0, 0, 0
 	}
 	target.Config.Generation, target.Config.State = max(generation, t.state.Recovery.GetSystemEpoch()), pb.BucketState_BUCKET_STATE_ACTIVE
 	if isDeleted {

@@ -7,6 +7,13 @@ The next run skips the check, because the link is incomplete already, and the bu
 
 **Cause.** That option is not stored, and the promotion has taken its epoch by then.
 
-**Open.** No fix was tried. One would store the option, and return the bucket to the role of a secondary without it. That changes the order of the epochs, so it needs the model of two sites first.
+**Fix.** From cluster version 6, a promotion without that option first takes the role `promoting` in its former epoch, which stops the releases. It waits until every range is archived, and then compares the counts.
+After a loss or a recovery, the bucket is an incomplete secondary again. Otherwise it takes the epoch. The command repeats itself, so a planned promotion waits for the scan, and a forced one asks for the option.
+A planned promotion also reads its final cut again once that is archived, because no count shows that all ranges have returned to an earlier cut together.
 
-**Test.** `TestKnownIssuePromotionContinuesAfterItHasFoundALoss` runs the last step for a planned promotion whose link has become incomplete.
+**Rejected.** Storing the option, and returning to the role of a secondary in the new epoch, would make the peer follow the incomplete bucket, or fence it.
+The model of two sites needed no new state: the peer sees no new epoch, so a pending promotion is a secondary that does not pull.
+
+**Cost.** One more change of the bucket, and a wait for the archive of its ranges.
+
+**Test.** `TestPromotionTakesItsEpochOnlyIfTheBucketIsStillComplete`.

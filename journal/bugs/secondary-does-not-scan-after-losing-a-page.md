@@ -11,7 +11,7 @@
   - A list of the last page of each range in the control record grows with the number of ranges.
 - **Wrong guess.** Counting every applied change is not enough. A range can lose a sealed copy between the release and its apply, which then skips the version like one that the source has reclaimed. So a page names its omitted versions, and a range does not count any other version without a copy.
 - **Cost.** One query for each idle secondary and one for each of its ranges, every 5 s or at most 5% of the time. `promote --force` waits for every range before it begins, and no longer only before it ends.
-- **What remains.** Reads count as complete until the next check: `TestKnownIssueSecondaryIsReadableUntilItFindsALoss`. Refusing them from each resumption until a check would need a new state in every range, and was not tried.
+- **That fix was incomplete.** At first, [reads counted as complete until the next check](secondary-answered-before-it-found-a-loss.md).
   The first fix also missed a lost copy [beside 1,000 omitted versions](omitted-versions-hid-a-lost-copy.md).
 - **Tests.** `TestSecondaryScansAfterARangeHasLostAPage`, `TestCopyThatIsLostBeforeItsPageIsAppliedCountsAsALoss`, `TestEveryRollbackOfRangesIsHarmlessOrFound` and `TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan`.
   `TestSecondaryIsAlwaysAtACut` now also requires after every command that no loss is reported. These run on the real state machines; the abstract model was not extended.

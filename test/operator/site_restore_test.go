@@ -23,8 +23,8 @@ const (
 	lostWriteCount  = 100
 )
 
-// copyDisks copies all directories of the stopped site, and restarts it as after a reboot.
-func (s *testSite) copyDisks(signal syscall.Signal, sourceSuffix, destinationSuffix string) {
+// restartFromCopies copies all directories of the stopped site, and restarts it as after a reboot.
+func (s *testSite) restartFromCopies(signal syscall.Signal, sourceSuffix, destinationSuffix string) {
 	s.Helper()
 	for _, node := range s.cluster.Nodes {
 		node.SendSignal(signal)
@@ -47,6 +47,12 @@ func (s *testSite) copyDisks(signal syscall.Signal, sourceSuffix, destinationSuf
 		require.NoError(s, node.Start())
 		node.Arguments = arguments
 	}
+}
+
+// copyDisks is restartFromCopies for a primary. It returns once that accepts writes.
+func (s *testSite) copyDisks(signal syscall.Signal, sourceSuffix, destinationSuffix string) {
+	s.Helper()
+	s.restartFromCopies(signal, sourceSuffix, destinationSuffix)
 	waitUntil(s.T, "the site accepts writes", func() bool {
 		_, err := s.client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("probe" + sourceSuffix), Body: makeRandomBody(10)})
 		return err == nil
@@ -125,6 +131,20 @@ func TestSecondaryIsIncompleteFromALossOfChangesUntilItsScan(t *testing.T) {
 		b.waitForLink("the secondary is complete", func(link admin.LinkOutput) bool { return link.IsComplete })
 		require.True(t, b.hasVersion("image", version))
 	}
+}
+
+func TestSecondaryAnswersAfterAPowerLossWithoutItsPrimary(t *testing.T) {
+	a, b := startLinkedSites(t)
+	version := a.putVersion("image", 10)
+	a.runSite("wait", bucket)
+	separateSites(a, b)
+	b.restartFromCopies(syscall.SIGKILL, "", diskImageSuffix)
+	waitUntil(t, "the secondary answers", func() bool {
+		_, err := b.client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new(bucket), Key: new("image"), VersionId: version})
+		return err == nil
+	})
+	require.Empty(t, b.getHeader("image", "x-rangestore-incomplete"))
+	b.runSite("promote", bucket, "--force")
 }
 
 // Both histories begin with the same state of the range, and write the same key. After a power loss, both skip the same sequences.

@@ -15,13 +15,13 @@ const minLossCheckInterval = 5 * time.Second
 // maxLossCheckInterval bounds the pause after a check that has waited for a range.
 const maxLossCheckInterval = time.Minute
 
-// waitForLoss returns when a range of the secondary has lost changes, or ctx has ended. It needs no peer.
+// waitForLoss returns when a range of the secondary may have lost changes, or ctx has ended. It needs no peer.
 func (r *run) waitForLoss(ctx context.Context) {
 	replica := r.makeReplica(r.assignment)
 	for shortestDuration := maxLossCheckInterval / sweepPauseFactor; ; {
 		startedAt, pause := time.Now(), retryBackoff.Max
-		switch hasLoss, err := replica.HasLostChanges(ctx, r.recoveryNumber); {
-		case hasLoss:
+		switch comparison, err := replica.CompareCounts(ctx, r.recoveryNumber); {
+		case comparison.NeedsConfirmation():
 			return
 		case err == nil:
 			shortestDuration = min(shortestDuration, time.Since(startedAt))
@@ -33,7 +33,7 @@ func (r *run) waitForLoss(ctx context.Context) {
 	}
 }
 
-// pullUntilLoss repeats pullChanges until a range has lost changes. It then makes the bucket incomplete, which starts another run.
+// pullUntilLoss repeats pullChanges until a range may have lost changes. If it has, it makes the bucket incomplete, which starts another run.
 // That run finds the loss again, and closes the inbox, so that a scan follows.
 func (r *run) pullUntilLoss(ctx context.Context) error {
 	pullCtx, cancel := context.WithCancel(ctx)
@@ -45,6 +45,9 @@ func (r *run) pullUntilLoss(ctx context.Context) error {
 	if r.repeatWork(pullCtx, r.pullChanges); ctx.Err() != nil {
 		return nil
 	}
+	if hasLoss, err := r.makeReplica(r.assignment).ConfirmRanges(ctx, r.recoveryNumber); !hasLoss {
+		return err
+	}
 	// For an incomplete bucket, this fails if the canceled puller has made it complete.
 	if err := r.markIncomplete(ctx, r.assignment); err != nil || r.getLink().IsComplete {
 		return err
@@ -53,11 +56,16 @@ func (r *run) pullUntilLoss(ctx context.Context) error {
 	return err
 }
 
+// markIncomplete also cancels a pending promotion.
 func (a *agent) markIncomplete(ctx context.Context, s assignment) error {
 	if s.getLink().IsComplete {
 		a.manager.Logger.Warn("a range of the secondary has lost changes, so the bucket is incomplete until a scan has ended", "bucket", s.bucket.Name)
 	}
-	return a.manager.changeLink(ctx, s.bucket, func(link *pb.Link) { link.IsComplete = false })
+	return a.manager.changeLink(ctx, s.bucket, func(link *pb.Link) {
+		if link.IsComplete = false; link.PendingPromotion != nil {
+			link.Role, link.PendingPromotion = pb.LinkRole_LINK_ROLE_SECONDARY, nil
+		}
+	})
 }
 
 // checkCompleteness fails if the link of s is complete, but a range has lost changes. The next assignment is then incomplete.

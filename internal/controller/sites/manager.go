@@ -9,6 +9,7 @@
 //	primary   -> fenced     The peer has a higher epoch.
 //	fenced    -> secondary  demote. It adopts the peer's epoch, and scans.
 //	secondary -> promoting  promote, after the peer's final cut; or promote --force, also from fenced.
+//	promoting -> secondary  The bucket has become incomplete before it has taken its epoch, and the request does not accept that.
 //	promoting -> primary    The agent has finished the released pages, dropped the others, and put the diverged versions
 //	                        into its own feed.
 //

@@ -72,7 +72,11 @@ func (a *agent) promoteBucket(ctx context.Context, request *pb.Promote) error {
 				cmp.Or(a.getPullStatus().BlockingReason, "it needs every range of the bucket, and the archive"))
 		}
 	}
-	return object.CheckPrimary(a.getAssignment().getLink())
+	s := a.getAssignment()
+	if s.getLink().Role == pb.LinkRole_LINK_ROLE_SECONDARY {
+		return newPendingError("the promotion of bucket %q has been canceled, because the bucket has become incomplete", s.bucket.Name)
+	}
+	return object.CheckPrimary(s.getLink())
 }
 
 func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
@@ -89,7 +93,8 @@ func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
 	if err := a.checkCompleteness(ctx, s); err != nil {
 		return err
 	}
-	if link := s.getLink(); link.Role == pb.LinkRole_LINK_ROLE_SECONDARY && !site.IsComplete(link, s.recoveryNumber) && !request.AcceptsIncomplete {
+	requiresCompleteness := s.getLink().Role == pb.LinkRole_LINK_ROLE_SECONDARY && !request.AcceptsIncomplete
+	if requiresCompleteness && !site.IsComplete(s.getLink(), s.recoveryNumber) {
 		return object.NewError(object.InvalidBucketState, "bucket %q is incomplete, so a manifest may name an image that it lacks; "+
 			"to promote it anyway, add --accept-incomplete", s.bucket.Name)
 	}
@@ -99,7 +104,10 @@ func (a *agent) beginPromotion(ctx context.Context, request *pb.Promote) error {
 		if !request.IsForced {
 			peerEpoch = 0 // A peer that has been promoted meanwhile fences this site.
 		}
-		takeNextEpoch(link, peerEpoch)
+		if takeNextEpoch(link, peerEpoch); requiresCompleteness && a.manager.hasClusterVersion(clusterversion.Version6) {
+			link.PendingPromotion = &pb.PendingPromotion{Epoch: link.Epoch, Promotion: promotion}
+			link.Epoch, link.Promotion = s.getLink().Epoch, s.getLink().Promotion
+		}
 	})
 }
 
@@ -134,7 +142,7 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment, promotion *pb
 	}
 	// The peer's ranges have refused writes since before its state was read.
 	_, cut, err := source.WaitForCut(ctx)
-	for err == nil {
+	for isArchived := false; err == nil; {
 		var progress *pb.PullProgress
 		if progress, err = a.makeReplica(s).ReadProgress(ctx); err != nil {
 			break
@@ -144,9 +152,14 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment, promotion *pb
 			return s, newPendingError("the link of bucket %q has changed meanwhile", name)
 		} else if progress.Epoch == link.Epoch && object.CoversCut(progress.Cut, cut) && progress.ScanId == current.ScanId &&
 			progress.RecoveryNumber == s.recoveryNumber && current.IsComplete {
-			return s, a.followLockConfig(ctx, state)
+			if isArchived {
+				return s, a.followLockConfig(ctx, state)
+			}
+			// Until then, all ranges can return to an earlier cut together, which no count shows.
+			isArchived, err = true, a.makeReplica(s).WaitUntilArchived(ctx)
+			continue
 		}
-		err = clock.WaitForDuration(ctx, promotionPollInterval)
+		isArchived, err = false, clock.WaitForDuration(ctx, promotionPollInterval)
 	}
 	if ctx.Err() != nil {
 		err = newPendingError("bucket %q does not have the last writes of site %q yet; see `rangestore site status`", name, link.Peer)
@@ -183,9 +196,34 @@ func (a *agent) settleDiverged(ctx context.Context, s assignment, acceptsDiverge
 	})
 }
 
-// finishPromotion takes one of the two steps from the role promoting to primary.
+// decidePendingPromotion takes the new epoch if the bucket is complete. Otherwise the bucket is a secondary again, and its peer has seen no new epoch.
+func (r *run) decidePendingPromotion(ctx context.Context, replica site.Replica) error {
+	if !site.IsComplete(r.getLink(), r.recoveryNumber) {
+		return r.markIncomplete(ctx, r.assignment)
+	}
+	// No page is released in this role, and no range can lose what is archived. So the comparison after these two steps is final.
+	if err := (&site.Puller{Replica: replica, Monitor: r.monitor}).FinishRelease(ctx); err != nil {
+		return err
+	}
+	if err := replica.WaitUntilArchived(ctx); err != nil {
+		return err
+	}
+	if hasLoss, err := replica.ConfirmRanges(ctx, r.recoveryNumber); err != nil {
+		return err
+	} else if hasLoss {
+		return r.markIncomplete(ctx, r.assignment)
+	}
+	return r.manager.changeLink(ctx, r.bucket, func(link *pb.Link) {
+		link.Epoch, link.Promotion, link.PendingPromotion = link.PendingPromotion.Epoch, link.PendingPromotion.Promotion, nil
+	})
+}
+
+// finishPromotion takes one of the steps from the role promoting to primary.
 func (r *run) finishPromotion(ctx context.Context) error {
 	replica := r.makeReplica(r.assignment)
+	if r.getLink().PendingPromotion != nil {
+		return r.decidePendingPromotion(ctx, replica)
+	}
 	if r.getLink().Promotion.GetStartPosition() == nil {
 		return r.recordStartPosition(ctx, replica)
 	}

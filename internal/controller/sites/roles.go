@@ -36,7 +36,7 @@ func (m *Manager) changeLink(ctx context.Context, bucket *pb.Bucket, change func
 	if link.Role != expected.GetRole() {
 		// A change that has begun takes effect even if its outcome stays unknown.
 		m.Term.LogAudit("role change requested", "bucket", bucket.Name, "peer", link.Peer, "role", link.Role.String(), "epoch", link.Epoch,
-			"is_forced", link.Promotion.GetIsForced())
+			"is_forced", cmp.Or(link.PendingPromotion.GetPromotion(), link.Promotion).GetIsForced())
 	}
 	_, err := m.changeBucket(ctx, &pb.BucketChange{Name: bucket.Name, Change: request})
 	return err
