@@ -192,9 +192,11 @@ type BootRecord struct {
 	// Another host may have the mark of an earlier boot, and too few witnesses are known to have synced a later one to refute it.
 	MayHaveForeignMark bool `protobuf:"varint,7,opt,name=may_have_foreign_mark,json=mayHaveForeignMark,proto3" json:"may_have_foreign_mark,omitempty"`
 	// The newest set that the boot knew. It supersedes witness_addresses.
-	WitnessSet    *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WitnessSet *WitnessSet `protobuf:"bytes,540,opt,name=witness_set,json=witnessSet,proto3" json:"witness_set,omitempty"`
+	// With witness_set, until a boot is registered: the witnesses that earlier boots without a set have named. Earlier releases ignore it.
+	FormerWitnesses []*FormerWitnesses `protobuf:"bytes,541,rep,name=former_witnesses,json=formerWitnesses,proto3" json:"former_witnesses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BootRecord) Reset() {
@@ -283,6 +285,58 @@ func (x *BootRecord) GetWitnessSet() *WitnessSet {
 	return nil
 }
 
+func (x *BootRecord) GetFormerWitnesses() []*FormerWitnesses {
+	if x != nil {
+		return x.FormerWitnesses
+	}
+	return nil
+}
+
+// FormerWitnesses is the witness_addresses of one boot.
+type FormerWitnesses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerWitnesses) Reset() {
+	*x = FormerWitnesses{}
+	mi := &file_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerWitnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerWitnesses) ProtoMessage() {}
+
+func (x *FormerWitnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerWitnesses.ProtoReflect.Descriptor instead.
+func (*FormerWitnesses) Descriptor() ([]byte, []int) {
+	return file_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerWitnesses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // SequenceRecord counts the synced writes of numbered boots.
 type SequenceRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +347,7 @@ type SequenceRecord struct {
 
 func (x *SequenceRecord) Reset() {
 	*x = SequenceRecord{}
-	mi := &file_evidence_proto_msgTypes[2]
+	mi := &file_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +359,7 @@ func (x *SequenceRecord) String() string {
 func (*SequenceRecord) ProtoMessage() {}
 
 func (x *SequenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_evidence_proto_msgTypes[2]
+	mi := &file_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +372,7 @@ func (x *SequenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRecord.ProtoReflect.Descriptor instead.
 func (*SequenceRecord) Descriptor() ([]byte, []int) {
-	return file_evidence_proto_rawDescGZIP(), []int{2}
+	return file_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SequenceRecord) GetSequence() uint64 {
@@ -341,7 +395,7 @@ type RecoveredRecord struct {
 
 func (x *RecoveredRecord) Reset() {
 	*x = RecoveredRecord{}
-	mi := &file_evidence_proto_msgTypes[3]
+	mi := &file_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +407,7 @@ func (x *RecoveredRecord) String() string {
 func (*RecoveredRecord) ProtoMessage() {}
 
 func (x *RecoveredRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_evidence_proto_msgTypes[3]
+	mi := &file_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +420,7 @@ func (x *RecoveredRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredRecord.ProtoReflect.Descriptor instead.
 func (*RecoveredRecord) Descriptor() ([]byte, []int) {
-	return file_evidence_proto_rawDescGZIP(), []int{3}
+	return file_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveredRecord) GetReplicaId() uint64 {
@@ -402,7 +456,7 @@ const file_evidence_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x11witness_addresses\x18\x04 \x03(\tR\x10witnessAddresses\x12(\n" +
 	"\x10replaced_boot_id\x18\x05 \x01(\x06R\x0ereplacedBootId\x12&\n" +
-	"\x0fmay_be_outdated\x18\x06 \x01(\bR\rmayBeOutdated\"\xb7\x02\n" +
+	"\x0fmay_be_outdated\x18\x06 \x01(\bR\rmayBeOutdated\"\x80\x03\n" +
 	"\n" +
 	"BootRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
@@ -413,7 +467,10 @@ const file_evidence_proto_rawDesc = "" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x121\n" +
 	"\x15may_have_foreign_mark\x18\a \x01(\bR\x12mayHaveForeignMark\x128\n" +
 	"\vwitness_set\x18\x9c\x04 \x01(\v2\x16.rangestore.WitnessSetR\n" +
-	"witnessSet\",\n" +
+	"witnessSet\x12G\n" +
+	"\x10former_witnesses\x18\x9d\x04 \x03(\v2\x1b.rangestore.FormerWitnessesR\x0fformerWitnesses\"/\n" +
+	"\x0fFormerWitnesses\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\",\n" +
 	"\x0eSequenceRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\"r\n" +
 	"\x0fRecoveredRecord\x12\x1d\n" +
@@ -442,22 +499,24 @@ func file_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_evidence_proto_goTypes = []any{
 	(BootBlockReason)(0),    // 0: rangestore.BootBlockReason
 	(*BootEntry)(nil),       // 1: rangestore.BootEntry
 	(*BootRecord)(nil),      // 2: rangestore.BootRecord
-	(*SequenceRecord)(nil),  // 3: rangestore.SequenceRecord
-	(*RecoveredRecord)(nil), // 4: rangestore.RecoveredRecord
-	(*WitnessSet)(nil),      // 5: rangestore.WitnessSet
+	(*FormerWitnesses)(nil), // 3: rangestore.FormerWitnesses
+	(*SequenceRecord)(nil),  // 4: rangestore.SequenceRecord
+	(*RecoveredRecord)(nil), // 5: rangestore.RecoveredRecord
+	(*WitnessSet)(nil),      // 6: rangestore.WitnessSet
 }
 var file_evidence_proto_depIdxs = []int32{
-	5, // 0: rangestore.BootRecord.witness_set:type_name -> rangestore.WitnessSet
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: rangestore.BootRecord.witness_set:type_name -> rangestore.WitnessSet
+	3, // 1: rangestore.BootRecord.former_witnesses:type_name -> rangestore.FormerWitnesses
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_evidence_proto_init() }
@@ -472,7 +531,7 @@ func file_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evidence_proto_rawDesc), len(file_evidence_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,13 +26,14 @@ From cluster version 5, [the explicit witness set](../decisions/witness-set.md) 
   One run on processes replaced 2 of 3 storage nodes of an upgraded cluster while a metadata node was stopped. That node waited, the finalization refused, and the command that it printed ended both.
 - **What remains.** A later boot by the previous release does not wait, and erases the names of the former witnesses. Nothing that the image can reach then differs from an ordinary restart, so no later release can refuse it.
 
-## Still open: a metadata node that the finalization has skipped
+## A metadata node that the finalization has skipped
 
 - **Found by** an independent tester, who checked whether this case, which the manual listed as a limit, is unavoidable. It is not, and it needs no decommission: in the model, a store names 3 witnesses and is down while the cluster
   grows to 7, and 2 of the 3 miss the first set. Its next boot registers at the other 5, and the 2 confirm its image. With only 1 that misses the set, the image learns of it.
 - **A first design fails on paper.** A boot could wait until a majority of its former witnesses has answered with a set. But only a controller hands out the set, so a power loss during the first change would block every boot.
-- **Designed, not built.** The record keeps the former list beside the set, in a new field. A boot registers only after a majority of that list has synced it, has shown a set, or is named as destroyed, and then drops the list.
-  That can also apply to a store that was numbered before a new cluster's first set, so it should not land without the whole fault suite.
+- **Fix.** The record keeps the former list beside the set, in a new field. A boot registers only after a majority of that list has synced it, has shown a set, or is named as destroyed, and then drops the list.
+  Earlier releases ignore that field, so it needs no cluster version.
+- **Cost.** Such a node waits if half of its former witnesses are away, until they return or `--destroyed-storage-nodes` names them. That also applies to a store that stops between its first number and a new cluster's first set.
 - **Rejected.** Refusing `--skip-absent-nodes` for metadata nodes removes the only way to finalize without one. Ignoring the set until the boot has registered by the former rules also hides it from an image.
 - **Not reproduced.** A node that has just started reports no unreplaced witnesses until it has the controller's list. On processes, 81 finalizations around 4 starts were all refused.
-- **Test.** `TestKnownIssueWitnessesThatMissedTheFirstSetProveAnImage`.
+- **Tests.** `TestModelCheckProvesNoImageOfAStoreThatMissedTheFirstSet`, `TestStoreThatMissedTheFirstSetAwaitsItsFormerWitnessesUnlessTheyAreDestroyed`.

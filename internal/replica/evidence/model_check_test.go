@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/witness"
 )
@@ -303,30 +302,70 @@ func TestModelCheckProvesNoImageAfterUnknownDecommissions(t *testing.T) {
 	}
 }
 
-// A store that names 3 witnesses is down while the cluster grows to 7 and gets its first set, which 2 of the 3 miss.
-func TestKnownIssueWitnessesThatMissedTheFirstSetProveAnImage(t *testing.T) {
-	for _, missedCount := range []int{1, 2} {
-		m := newBootModel(3)
-		image := m.disk
-		m.set = &pb.WitnessSet{}
-		for index := range 7 {
-			address := fmt.Sprint("witness-", index)
-			if m.tables[address] == nil {
-				m.addresses, m.tables[address] = append(m.addresses, address), &witness.Table{}
-			}
-			m.tables[address].ID, m.set.Members = uint64(index+1), append(m.set.Members, &pb.WitnessMember{Address: address})
+// newSkippedModel has a store that names namedCount witnesses, and is down while the cluster grows and gets its first set.
+// The first missedCount of those witnesses miss that set.
+func newSkippedModel(t *testing.T, namedCount, missedCount int) *bootModel {
+	m := newBootModel(namedCount)
+	m.set = &pb.WitnessSet{}
+	for index := range 2*namedCount + 1 {
+		address := fmt.Sprint("witness-", index)
+		if m.tables[address] == nil {
+			m.addresses, m.tables[address] = append(m.addresses, address), &witness.Table{}
 		}
-		reachable := m.addresses[missedCount:]
-		require.NoError(t, m.changeSet(reachable, func() []string { return reachable }))
-		m.runBoot(modelBoot{hostIndex: 1, set: m.set, rounds: repeatRounds(reachable), canRecover: true})
-		m.disk = image
-		m.runBoot(modelBoot{rounds: repeatRounds(m.addresses[:2])})
-		if missedCount == 1 {
-			require.False(t, m.hasLostWrite)
-		} else {
-			knownissue.RequireSymptom(t, m.hasLostWrite, "witnesses that have missed the first set confirm an old image of a skipped store")
+		m.tables[address].ID, m.set.Members = uint64(index+1), append(m.set.Members, &pb.WitnessMember{Address: address})
+	}
+	reachable := m.addresses[missedCount:]
+	require.NoError(t, m.changeSet(reachable, func() []string { return reachable }))
+	return m
+}
+
+// The store boots twice on another host, and reaches a part of those that have missed the set. Its image then reaches the others.
+func TestModelCheckProvesNoImageOfAStoreThatMissedTheFirstSet(t *testing.T) {
+	for namedCount := 2; namedCount <= 5; namedCount++ {
+		for variant := range 8 * (namedCount + 1) * (namedCount + 1) {
+			missedCount, absentCount := variant/8/(namedCount+1), variant/8%(namedCount+1)
+			isForced, hasMark, restoresWitness := variant&1 != 0, variant&2 != 0, variant&4 != 0
+			m := newSkippedModel(t, namedCount, missedCount)
+			last := m.addresses[namedCount-1]
+			image, witnessImage := m.disk, reloadTable(newBootModel(namedCount).tables[last])
+			for range 2 {
+				m.runBoot(modelBoot{hostIndex: 1, set: m.set, rounds: repeatRounds(m.addresses[absentCount:]), canRecover: true,
+					override: Override{SkipsAbsentWitnesses: isForced}})
+			}
+			if absentCount < witness.RuleHalf.GetMinCount(namedCount) {
+				require.Greater(t, m.lastWriteID, image.lastWriteID, "%d named, variant %d: a majority has not sufficed", namedCount, variant)
+				require.Empty(t, m.disk.record.FormerWitnesses)
+			}
+			reachable := slices.Clone(m.addresses[:absentCount])
+			if restoresWitness {
+				m.tables[last], reachable = witnessImage, append(reachable, last)
+			}
+			if m.disk = image; !hasMark {
+				m.marks[0] = Mark{}
+			}
+			m.runBoot(modelBoot{rounds: repeatRounds(reachable)})
+			assert.False(t, m.hasLostWrite, "%d named, %d missed, %d absent, isForced %v, hasMark %v, restoresWitness %v",
+				namedCount, missedCount, absentCount, isForced, hasMark, restoresWitness)
 		}
 	}
+}
+
+func TestStoreThatMissedTheFirstSetAwaitsItsFormerWitnessesUnlessTheyAreDestroyed(t *testing.T) {
+	m := newSkippedModel(t, 3, 2)
+	tracker := NewTracker(Start{StoreID: 1, BootID: 9, Previous: m.disk.record})
+	tracker.AdoptSet(m.set)
+	runRounds := func() {
+		for range 4 {
+			if _, round := tracker.PlanRound(Progress{CanVote: true}); round != nil {
+				tracker.RecordAnswers(round, m.askWitnesses(round, m.addresses[2:]))
+			}
+		}
+	}
+	runRounds()
+	require.Equal(t, m.addresses[:2], tracker.ListAwaitedWitnesses())
+	tracker.ApplyOverride(Override{DestroyedAddresses: m.addresses[:2]})
+	runRounds()
+	require.True(t, tracker.GetVerdict().MayVote)
 }
 
 // Two witnesses of the previous release start with disks that had failed before the second boot, which the third has missed.

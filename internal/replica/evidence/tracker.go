@@ -12,7 +12,8 @@
 //     one in every half suffices from a witness that has not restarted since the confirmed boot. So do two in every majority,
 //     once a boot on that host has been registered: no boot on another host then votes with only half.
 //  4. Answers count only for the newest witness set that any of them has; see witness.Changer. A boot that knew only a set below
-//     that one's MinProofVersion is not proven. version4.go has the rules that apply before the first set.
+//     that one's MinProofVersion is not proven. version4.go has the rules that apply before the first set,
+//     and former_witnesses.go those for a store that has missed it.
 //  5. A disk that is behind its mark or its witnesses is stale until all its replicas have recovered, across restarts.
 //     It is stale again while one recovers that arrives later in that boot, since the image may have lacked it.
 package evidence
@@ -123,6 +124,8 @@ type Tracker struct {
 	// set is the newest known one. While it is nil, lists has the witnesses.
 	set   *pb.WitnessSet
 	lists addressLists
+	// former is empty once the boot is registered.
+	former formerWitnesses
 	// highestNumber is the highest known number of another boot.
 	highestNumber uint64
 	// entry is nil until this boot is numbered, and record until that is durable.
@@ -140,7 +143,7 @@ func NewTracker(start Start) *Tracker {
 	previous, mark := start.Previous, start.Mark
 	t := &Tracker{Start: start, isClosed: previous.GetIsClosed(), highestNumber: max(previous.GetNumber(), mark.Number),
 		answered: witness.Answers{}, confirmed: witness.Answers{}, acknowledged: witness.Answers{}, uninterrupted: witness.Answers{},
-		set: previous.GetWitnessSet(), floors: map[uint64]*pb.Mark{}}
+		set: previous.GetWitnessSet(), former: loadFormerWitnesses(previous), floors: map[uint64]*pb.Mark{}}
 	// The mark of an earlier boot proves nothing. That of the same boot may predate its last change of witnesses.
 	if mark.BootID != 0 && (mark.BootID == previous.GetBootId() || mark.Number >= previous.GetNumber()) {
 		t.hasMark = mark.BootID == previous.GetBootId() && start.Sequence >= mark.Sequence
@@ -189,6 +192,7 @@ func (t *Tracker) ApplyOverride(added Override) {
 	o := &t.override
 	o.SkipsAbsentWitnesses = o.SkipsAbsentWitnesses || added.SkipsAbsentWitnesses
 	o.DestroyedAddresses = append(o.DestroyedAddresses, added.DestroyedAddresses...)
+	t.former.destroyed = append(t.former.destroyed, added.DestroyedAddresses...)
 	o.RunningWitnessIDs = append(o.RunningWitnessIDs, added.RunningWitnessIDs...)
 	o.IsConfirmed = o.IsConfirmed || added.IsConfirmed
 	t.resolveDestroyedAddresses()
@@ -265,7 +269,32 @@ func (t *Tracker) getQuorum() witness.Quorum {
 }
 
 func (t *Tracker) hasMajorities(answers witness.Answers) bool {
-	return t.getQuorum().WithDestroyed(t.destroyed).IsMet(witness.RuleMajority, answers.HasMember)
+	return t.getQuorum().WithDestroyed(t.destroyed).IsMet(witness.RuleMajority, answers.HasMember) && t.hasFormerMajorities()
+}
+
+// getFormerWitnesses returns none without a set, because t.lists then requires them. Until the boot is numbered, an answer suffices.
+func (t *Tracker) getFormerWitnesses() (former *formerWitnesses, accountedAddresses []string) {
+	switch {
+	case t.set == nil:
+		return &formerWitnesses{}, nil
+	case t.entry == nil:
+		return &t.former, t.former.answered
+	}
+	return &t.former, t.former.refuting
+}
+
+func (t *Tracker) hasFormerMajorities() bool {
+	former, accounted := t.getFormerWitnesses()
+	return former.getQuorum().IsMet(witness.RuleMajority, makePresence(accounted))
+}
+
+func (t *Tracker) listAbsentFormerWitnesses() []string {
+	former, accounted := t.getFormerWitnesses()
+	return former.getQuorum().ListAbsentAddresses(makePresence(accounted))
+}
+
+func joinAddresses(left, right []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
 // isAccountedFor reports whether member has this boot, or never returns with its state. Until the boot is numbered, an answer suffices.
@@ -284,7 +313,10 @@ func (t *Tracker) canAbsentWitnessesProve() bool {
 	if t.set == nil {
 		quorum = witness.NewAddressQuorum(t.lists.required...)
 	}
-	return quorum.ListAbsentQuorum(getProofRule(!t.hasExclusiveMark()), t.isAccountedFor, witness.MarginOneRestored) != nil
+	rule := getProofRule(!t.hasExclusiveMark())
+	former, accounted := t.getFormerWitnesses()
+	return quorum.ListAbsentQuorum(rule, t.isAccountedFor, witness.MarginOneRestored) != nil ||
+		!t.hasFormerMajorities() && former.getQuorum().ListAbsentQuorum(rule, makePresence(accounted), witness.MarginOneRestored) != nil
 }
 
 // ListAwaitedWitnesses returns the witnesses that keep the store from voting.
@@ -293,7 +325,7 @@ func (t *Tracker) ListAwaitedWitnesses() []string {
 	if verdict := t.GetVerdict(); !verdict.AwaitsWitnesses && (verdict.MayVote || t.hasMajorities(t.answered) || !t.canAbsentWitnessesProve()) {
 		return nil
 	}
-	return t.getQuorum().ListAbsentAddresses(t.isAccountedFor)
+	return joinAddresses(t.getQuorum().ListAbsentAddresses(t.isAccountedFor), t.listAbsentFormerWitnesses())
 }
 
 // getTarget returns the witnesses that the boot's entry points to. A witness with a set points to that instead.
@@ -350,6 +382,7 @@ func (t *Tracker) PlanRound(progress Progress) (record *pb.BootRecord, round *Ro
 	round.Addresses = t.getQuorum().ListAddresses(func(member *pb.WitnessMember) bool {
 		return !finished.HasMember(member) || t.destroyed.HasMember(member)
 	})
+	round.Addresses = joinAddresses(round.Addresses, t.listAbsentFormerWitnesses())
 	if len(round.Addresses) == 0 && t.isChecked && (t.entry == nil || t.isRegistered) {
 		round = nil
 	}
@@ -363,7 +396,8 @@ func (t *Tracker) makeRecord() *pb.BootRecord {
 	record := &pb.BootRecord{Number: t.entry.Number, BootId: t.BootID, IsStale: t.isStale,
 		WitnessAddresses: t.listNamedAddresses(), WitnessSet: t.set,
 		MayHaveForeignMark: t.needsNumber && !t.isRegistered && !t.hasExclusiveMark()}
-	if t.isProven() {
+	former, _ := t.getFormerWitnesses()
+	if record.FormerWitnesses = former.encodeGroups(); t.isProven() {
 		earlier := t.Previous.ProvenBootIds
 		record.ProvenBootIds = append([]uint64{t.Previous.BootId}, earlier[:min(len(earlier), maxProvenBootCount-1)]...)
 	}
@@ -407,7 +441,8 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 	unaskedAddresses := t.getQuorum().ListAbsentAddresses(func(member *pb.WitnessMember) bool {
 		return t.answered.HasMember(member) || slices.Contains(round.Addresses, member.Address)
 	})
-	isExempt := round.isForced && len(unaskedAddresses) == 0
+	isUnasked := func(address string) bool { return !slices.Contains(round.Addresses, address) }
+	isExempt := round.isForced && len(unaskedAddresses) == 0 && !slices.ContainsFunc(t.listAbsentFormerWitnesses(), isUnasked)
 	switch {
 	case round.IsReadOnly:
 		t.isChecked = t.isChecked || isExempt || t.hasMajorities(t.answered)
@@ -420,6 +455,9 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 	case isExempt && !t.canAbsentWitnessesProve():
 		t.isRegistered = true
 	}
+	if t.isRegistered {
+		t.former = formerWitnesses{}
+	}
 	return hasAdvanced
 }
 
@@ -427,7 +465,8 @@ func (t *Tracker) RecordAnswers(round *Round, answers map[string]*pb.BootRespons
 func (t *Tracker) countAnswer(address string, answer *pb.BootResponse) bool {
 	id, stored := answer.Stamp.GetWitnessId(), answer.Entry
 	t.answered[address] = id
-	if stored.GetBootId() == t.BootID && stored.Number == t.entry.GetNumber() {
+	hasSyncedBoot := stored.GetBootId() == t.BootID && stored.Number == t.entry.GetNumber()
+	if t.former.countAnswer(address, answer, hasSyncedBoot); hasSyncedBoot {
 		t.acknowledged[address] = id
 	}
 	if t.isConfirmation(stored) {
@@ -483,7 +522,7 @@ func (t *Tracker) recordConflicts(answer *pb.BootResponse) {
 		t.hasConflict = true
 	}
 	t.highestNumber = max(t.highestNumber, stored.Number)
-	if t.set == nil {
+	if t.former.followEntry(stored); t.set == nil {
 		t.lists.requireAddresses(stored.WitnessAddresses)
 	}
 }
