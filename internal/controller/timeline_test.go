@@ -16,7 +16,6 @@ import (
 	"github.com/rangestore/rangestore/internal/controller/health"
 	"github.com/rangestore/rangestore/internal/controller/timeline"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -276,24 +275,19 @@ func TestDatesAreInDoubtFromTheFirstHeartbeatAfterTheControllerWasFrozen(t *test
 	}
 }
 
-// Only the gateway that has issued date was not frozen, and the controller confirms the other's time without asking it.
-func TestKnownIssueFrozenGatewayHasNoDoubtAboutALaterDate(t *testing.T) {
+// Only one gateway was not frozen, and the controller confirms the other's time without hearing from it.
+func TestGatewayConfirmsNoDateThatTheFrozenNodesHaveNotReached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		running, frozen := c.startGateway("running", "running:1"), c.startGateway("frozen", "frozen:1")
 		time.Sleep(settleDuration + 100*time.Millisecond)
 		running.isCutOff.Store(true)
 		running.clock.missed.Add(-int64(3 * time.Second))
-		date, _ := running.GetWall()
-		isInDoubt := func() bool {
-			require.NoError(t, frozen.ConfirmTime(t.Context()))
-			return clustertime.MayHaveIssued(frozen.GetTimeSample().AnnouncedDates, date, clustertime.AnyUptime)
-		}
-		wall, _ := frozen.GetWall()
-		knownissue.RequireSymptom(t, wall < date && !isInDoubt(), "a gateway that was frozen with the controller passes a later date")
-		running.isCutOff.Store(false)
-		require.NoError(t, running.ConfirmTime(t.Context()))
-		require.True(t, isInDoubt())
+		runningWall, _ := running.GetWall()
+		nextCommit, _ := frozen.GetCommitTime()
+		require.Greater(t, runningWall, nextCommit.LatestWallUs)
+		require.LessOrEqual(t, running.GetConfirmedWall(), nextCommit.EarliestWallUs)
+		require.Greater(t, running.GetConfirmedWall(), nextCommit.EarliestWallUs-time.Second.Microseconds())
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,8 @@ type Options struct {
 	Clock    clock.Clock
 	// Meter may be nil.
 	Meter *starvation.Meter
+	// IssuesDates makes a heartbeat follow the start of each second of the cluster time; see GetConfirmedWall.
+	IssuesDates bool
 	// Report returns a new message, to which the Member adds the wall time and the replica counts.
 	Report func() *pb.NodeReport
 	// ListRanges returns every local replica. It is nil unless the node has a store.
@@ -100,6 +103,8 @@ type Member struct {
 	// These belong to the goroutine of Run.
 	clusterID, controllerID, sequence uint64
 	ranges                            rangeTracker
+	// alignmentFraction, in [0, 1), is the position of the node among the aligned heartbeats of the cluster.
+	alignmentFraction float64
 }
 
 // snapshot is the immutable result of one heartbeat.
@@ -113,6 +118,7 @@ type snapshot struct {
 	contacts       *pb.Contacts
 	contactsDigest uint32
 	settledUptime  int64
+	confirmedWall  int64
 	tierLease      *witness.Lease
 	// confirmedAt is a local monotonic time at or after which config was current.
 	confirmedAt time.Duration
@@ -125,6 +131,7 @@ type snapshot struct {
 // New returns a Member that does nothing until Run is called.
 func New(options Options) *Member {
 	member := &Member{options: options, clusterTime: clock.NewCluster(options.Clock), wakeup: make(chan struct{}, 1), metrics: newMetrics()}
+	member.alignmentFraction = rand.Float64()
 	member.principals = accesscache.NewCache[principalName, *authorization.Principal](&member.tracker, principalCacheSize)
 	member.loader = principalLoader{controller: options.Metadata, tracker: &member.tracker, queued: map[principalName]*principalLoad{},
 		requested: make(chan struct{}, 1)}
@@ -162,6 +169,8 @@ func (m *Member) Run(ctx context.Context) {
 		interval := HeartbeatInterval
 		if err != nil {
 			interval /= 5
+		} else if m.options.IssuesDates {
+			interval = min(interval, time.Since(startedAt)+m.getAlignedDelay())
 		}
 		select {
 		case <-ctx.Done():
@@ -271,6 +280,7 @@ func (m *Member) acceptResponse(response *pb.HeartbeatResponse, requestedAt cloc
 		m.metrics.leaseExpirations.Inc()
 	}
 	next.state, next.confirmedAt, next.refusal = response.State, requestedAt.Monotonic, nil
+	next.confirmedWall = response.Sample.WallUs + response.SampleAgeUs
 	next.settledUptime, next.controllerID = response.Sample.SettledUptimeUs, response.ControllerId
 	// A new controller has no lease yet. An earlier one reserves no dates after a step of the time.
 	lease := witness.NewLease(m.options.Clock, requestedAt, response.TierLease)

@@ -254,6 +254,7 @@ func (n *Node) joinCluster(options membership.Options, addToReport func(*pb.Node
 			onConfig(config)
 		}
 	}
+	options.IssuesDates = n.role != pb.NodeRole_NODE_ROLE_METADATA
 	n.member = membership.New(options)
 	n.metadata.SetAnswerCheck(func(key keys.RangeKey, generation uint64, needsLease bool) error {
 		if store := n.witnessStore.Load(); store != nil && needsLease {

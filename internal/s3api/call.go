@@ -28,8 +28,8 @@ type call struct {
 	requestID requestID
 	// now is the cluster's wall time when the request arrived, or zero if that is unknown.
 	now time.Time
-	// maxDateUs bounds the Date of a success, which a client may use in a date condition. A stop would retire no later
-	// one, although now advances while the system range commits no sample.
+	// maxDateUs bounds the Date, which a client may use in a date condition. A later one may be ahead of the controller's time,
+	// or a stop would not retire it, because now advances while the system range commits no sample.
 	maxDateUs int64
 	// bucket is empty for the service, and key is empty for a bucket.
 	bucket, key        string

@@ -96,6 +96,10 @@ func (c *call) headVersion() (gateway.ObjectResult, error) {
 }
 
 func (c *call) addVersionHeaders(result gateway.VersionResult) {
+	// HTTP permits no Date before Last-Modified, and the response issues that date anyway.
+	if lastModifiedUs := result.Version.LastModifiedUs; lastModifiedUs <= c.now.UnixMicro() {
+		c.maxDateUs = max(c.maxDateUs, lastModifiedUs)
+	}
 	field := appendHTTPTime(append(c.fieldStorage[:0], "Last-Modified: "...), time.UnixMicro(result.Version.LastModifiedUs))
 	c.response.AddFields(append(field, "\r\n"...))
 	c.addOptionalHeader("x-amz-version-id", result.VersionID)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clustertime"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -22,7 +23,8 @@ func (id requestID) String() string { return string(id.appendText(nil)) }
 // writeHeader adds the fields that every response has, and ends the header.
 func (c *call) writeHeader(status int, contentLength int64) {
 	date := c.now
-	if status < http.StatusBadRequest && date.UnixMicro() > c.maxDateUs {
+	// An error keeps the present time if the node has lost its controller, because SDKs correct their signing time from it.
+	if lead := date.UnixMicro() - c.maxDateUs; lead > 0 && (status < http.StatusBadRequest || lead < clustertime.MaxTimeAge.Microseconds()) {
 		date = time.UnixMicro(c.maxDateUs)
 	}
 	c.response.AddFields(appendCommonFields(c.fieldStorage[:0], c.requestID, date))

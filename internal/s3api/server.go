@@ -48,6 +48,7 @@ type Cluster interface {
 	GetAccessTracker() *accesscache.Tracker
 	ConfirmAccessRecords(ctx context.Context) error
 	GetWall() (microseconds int64, isKnown bool)
+	GetConfirmedWall() int64
 	GetTimeSample() *pb.TimeSample
 	GetSettings() *pb.Settings
 	GetClusterVersion() clusterversion.Version
@@ -198,7 +199,7 @@ func (c *call) executeOperation() error {
 				"or `rangestore upgrade finalize` if its data is from an older release.")
 	}
 	c.now = time.UnixMicro(wall)
-	c.maxDateUs = clustertime.GetMaxRecordedWall(c.server.cluster.GetTimeSample())
+	c.maxDateUs = min(clustertime.GetMaxRecordedWall(c.server.cluster.GetTimeSample()), c.server.cluster.GetConfirmedWall())
 	if err := c.parseTarget(); err != nil {
 		return err
 	}

@@ -67,6 +67,8 @@ func (c testCluster) GetWall() (int64, bool)   { return c.now.UnixMicro(), true 
 func (testCluster) GetClusterVersion() uint32  { return clusterversion.Latest }
 func (testCluster) GetSettings() *pb.Settings  { return &pb.Settings{} }
 
+func (c testCluster) GetConfirmedWall() int64 { return c.now.UnixMicro() }
+
 // GetTimeSample returns the sample of a system range that has not committed for a minute.
 func (c testCluster) GetTimeSample() *pb.TimeSample {
 	return &pb.TimeSample{WallUs: c.now.Add(-time.Minute).UnixMicro()}
@@ -282,6 +284,27 @@ func TestSkewErrorCarriesTheClusterTime(t *testing.T) {
 	server.now = server.now.Add(time.Hour)
 	response := server.sendRequest("root", "GET /", nil)
 	require.Equal(t, []string{"RequestTimeTooSkewed", "Mon, 02 Jan 2040 03:04:05 GMT"}, []string{response.Code, response.header.Get("Date")})
+}
+
+// unconfirmedCluster has had its last heartbeat lag ago.
+type unconfirmedCluster struct {
+	testCluster
+	lag time.Duration
+}
+
+func (c unconfirmedCluster) GetConfirmedWall() int64 { return c.now.Add(-c.lag).UnixMicro() }
+
+func (c unconfirmedCluster) GetTimeSample() *pb.TimeSample {
+	return &pb.TimeSample{WallUs: c.GetConfirmedWall()}
+}
+
+func TestDateIsNotAheadOfTheConfirmedTime(t *testing.T) {
+	for lag, expectedErrorLag := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, time.Minute: 0} {
+		objects := gateway.New(gateway.Options{Metadata: singleBucketMetadata{}})
+		server := startServer(t, Options{Gateway: objects, Cluster: unconfirmedCluster{testCluster{testTime}, lag}})
+		require.Equal(t, testTime.Add(-lag).Format(http.TimeFormat), server.sendRequest("root", "HEAD /bucket", nil).header.Get("Date"))
+		require.Equal(t, testTime.Add(-expectedErrorLag).Format(http.TimeFormat), server.sendRequest("other", "HEAD /bucket", nil).header.Get("Date"))
+	}
 }
 
 func TestDateOfASuccessIsRetiredByAStopDespiteAStalledSystemRange(t *testing.T) {

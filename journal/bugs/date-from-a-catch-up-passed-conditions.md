@@ -12,7 +12,11 @@
   A node whose monotonic clock runs over 10% fast keeps the present dates retired.
 - **Rejected.** Treating future dates as modified misses a short lag, and S3 lets `If-Unmodified-Since` pass with them. Capping `Date` at the last sample would put it before the `LastModified` of a new object.
   Calling every date within 7 s of a change modified would fail clients that send `LastModified` plus a second.
-- **Still open.** If the gateway and the leader were frozen together with the controller, nobody knows of the lag until another node's heartbeat arrives (`TestKnownIssueFrozenGatewayHasNoDoubtAboutALaterDate`).
-  The manual called that unavoidable, but an independent tester noted that the controller could wait for a new heartbeat of every live node. That was not built: each such request would take a heartbeat interval,
-  and get `503` for seconds after the failure of any node.
-- **Tests.** `TestDateFromACatchUpPassesNoCondition`, `TestGatewayThatLacksACatchUpPassesNoLaterDate`, `TestDatesAreInDoubtFromTheFirstHeartbeatAfterTheControllerWasFrozen`. No real machine was frozen.
+- **That fix was incomplete too,** as an independent tester noted. If the gateway and the leader were frozen together with the controller, nobody knew of the lag until another node's heartbeat arrived.
+- **Third fix.** `Date` is at most the controller's time in the gateway's last heartbeat response, which no later commit precedes. A node with a gateway aligns its heartbeats to the half seconds of the cluster time, so that header
+  still changes almost on time. It is raised to the response's `Last-Modified`, which answers the objection above.
+- **Its cost.** `Date` changes a round trip late, plus up to 0.2 ms for each storage node, at most 250 ms, over which the nodes spread their heartbeats. It stands still for up to 4.5 s during a change of controller.
+- **Rejected for it.** The controller could wait for two heartbeats of every gateway. Such a request would take up to a second, and 5 s after any node's failure. A gateway that crashes before it reports would still be missed,
+  unless every stop of a node retired dates.
+- **Tests.** `TestDateFromACatchUpPassesNoCondition`, `TestGatewayThatLacksACatchUpPassesNoLaterDate`, `TestDatesAreInDoubtFromTheFirstHeartbeatAfterTheControllerWasFrozen`,
+  `TestGatewayConfirmsNoDateThatTheFrozenNodesHaveNotReached`, `TestDateIsNotAheadOfTheConfirmedTime`, `TestEachSecondIsConfirmedRightAfterItsStart`. No real machine was frozen.
