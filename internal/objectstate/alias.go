@@ -2,6 +2,7 @@ package objectstate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/rangestore/rangestore/internal/keys"
@@ -11,7 +12,7 @@ import (
 
 // An imported version keeps the ID that its source gave it, and an alias record maps that foreign ID to its sequence. A
 // foreign ID can have the form of a local one. A selector is tried as a local ID first, which is unambiguous: insertVersion
-// adds no version whose text is taken, and the tag of a client's write is random.
+// adds no version whose text is taken, and the tag of a client's write is random. A displaced version has an alias too.
 
 // detailsForeignIDField is the field number of VersionDetails.foreign_id.
 const detailsForeignIDField = 743
@@ -38,12 +39,14 @@ func (r *reader) getAliasedSequence(key keys.RangeKey, foreignID []byte) uint64 
 
 // findAliasedVersion returns the imported version with the text of a selector, or nil. It fails if the bucket can have no such text.
 func (r *reader) findAliasedVersion(key keys.RangeKey, id *pb.VersionID) (*version, error) {
-	switch {
-	case id.IsNull:
-	case r.readBucket(key).GetHasForeignIds():
-		return r.getVersion(key, r.getAliasedSequence(key, []byte(object.FormatVersionID(id)))), nil
-	case id.Sequence == 0:
+	if id.IsNull {
+		return nil, nil
+	}
+	switch bucket := r.readBucket(key); {
+	case id.Sequence == 0 && !bucket.GetHasForeignIds():
 		return nil, object.NewMalformedIDError(string(id.ForeignId))
+	case mayHaveAliases(bucket):
+		return r.getVersion(key, r.getAliasedSequence(key, []byte(object.FormatVersionID(id)))), nil
 	}
 	return nil, nil
 }
@@ -54,8 +57,14 @@ func (t *transaction) findVersionWithText(key keys.RangeKey, id *pb.VersionID) *
 	if id.IsNull {
 		return t.getVersion(key, t.getHead(key).nullSequence)
 	}
-	if !t.getBucket().GetHasForeignIds() {
+	if !t.getBucket().GetHasForeignIds() && !t.mayMoveVersions() {
 		return nil
+	}
+	// The local form of a foreign ID selects its version too, and would hide a displaced one.
+	if len(id.ForeignId) > 0 && t.mayMoveVersions() {
+		if hidden := t.getVersion(key, t.getAliasedSequence(key, object.AppendVersionID(nil, id.Sequence, id.Tag, false))); hidden != nil {
+			return hidden
+		}
 	}
 	text := object.FormatVersionID(id)
 	sequence, tag := object.ParseLocalID(text)
@@ -68,8 +77,10 @@ func (t *transaction) findVersionWithText(key keys.RangeKey, id *pb.VersionID) *
 // findMarkerSequence returns the position of a version-id-marker among the versions of h, or 0 for the plain null marker.
 func (l *lister) findMarkerSequence(h *head, marker *pb.VersionID) (uint64, error) {
 	switch {
-	case len(marker.ForeignId) == 0, !l.hasForeignIDs && marker.Sequence != 0:
+	case len(marker.ForeignId) == 0, !l.mayHaveAliases && marker.Sequence != 0:
 		return marker.Sequence, nil
+	case !l.hasForeignIDs && marker.Sequence != 0:
+		return cmp.Or(l.getAliasedSequence(h.key, marker.ForeignId), marker.Sequence), nil
 	case !l.hasForeignIDs:
 		return 0, object.NewMalformedIDError(string(marker.ForeignId))
 	case h.current.sequence == 0:

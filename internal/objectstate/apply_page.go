@@ -65,7 +65,7 @@ func isValidETag(value *pb.ETag) bool {
 func decodeETag(value *pb.ETag) etag { return etag{[md5.Size]byte(value.Digest), value.PartCount} }
 
 // validateChange checks what the records rely on.
-func validateChange(bucket *pb.BucketConfig, change *pb.Change) error {
+func (t *transaction) validateChange(bucket *pb.BucketConfig, change *pb.Change) error {
 	isValid := len(change.Key) > 0 && len(change.Key) <= object.MaxKeySize && change.Type != pb.ChangeType_CHANGE_TYPE_GAP &&
 		(change.CurrentEtag == nil || isValidETag(change.CurrentEtag)) &&
 		(change.Version == nil) == (change.Type == pb.ChangeType_CHANGE_TYPE_CONSUMED_ETAGS)
@@ -73,7 +73,7 @@ func validateChange(bucket *pb.BucketConfig, change *pb.Change) error {
 		isValid = isValid && isValidETag(consumed)
 	}
 	if id := change.Version.GetId(); len(id.GetForeignId()) > 0 {
-		isValid = isValid && bucket.HasForeignIds && id.Tag != 0 && object.IsForeignID(string(id.ForeignId))
+		isValid = isValid && (bucket.HasForeignIds || t.isDisplacedID(id)) && id.Tag != 0 && object.IsForeignID(string(id.ForeignId))
 	}
 	if !isValid || change.Version != nil && !isValidVersion(change.Version) {
 		return object.NewError(object.InvalidRequest, "the change of type %s is malformed", change.Type)
@@ -107,10 +107,16 @@ func hasVersionID(v *version, id *pb.VersionID) bool {
 	return v.tag == id.Tag && v.isNull == id.IsNull && bytes.Equal(v.details.GetForeignId(), id.ForeignId)
 }
 
-// isSameVersion reports whether a change that adds a version can describe v. Either site may have replaced its ETag.
+// isOtherVersion reports whether v, a result of findSourceVersion, only holds the sequence of id.
+func isOtherVersion(v *version, id *pb.VersionID) bool {
+	return v.sequence == id.Sequence && !hasVersionID(v, id)
+}
+
+// isSameVersion reports whether a change that adds a version can describe v, a result of findSourceVersion.
+// Either site may have replaced its ETag.
 func isSameVersion(v *version, change *pb.Change) bool {
 	source := change.Version
-	if !hasVersionID(v, source.Id) || v.isDeleteMarker != source.IsDeleteMarker {
+	if isOtherVersion(v, source.Id) || v.isDeleteMarker != source.IsDeleteMarker {
 		return false
 	}
 	return v.isDeleteMarker || v.size == source.Size && v.partCount == source.PartCount &&
@@ -133,7 +139,7 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 		} else if omitted != nil && hasPeerInbox(bucket.Link) {
 			bucket.UnconfirmedSequence = sequence
 		}
-		if validateChange(bucket, change.Change) == nil && !t.lacksReplacement(bucket, changes[index:]) {
+		if t.validateChange(bucket, change.Change) == nil && !t.lacksReplacement(bucket, changes[index:]) {
 			if t.version >= clusterversion.Version6 && !isImporting(bucket) {
 				t.now.sourceCommit, t.now.sourceUncertainty = change.TimeUs, change.TimeUncertaintyUs
 			}
@@ -150,7 +156,7 @@ func (t *transaction) applyPage(bucket *pb.BucketConfig, slice *pb.PageSlice) (*
 func (t *transaction) hasLostCopy(change incomingChange, omitted *pb.OmittedVersions) bool {
 	id := change.Version.GetId()
 	if !object.HasContent(change.Change) || t.getCopy(change.rangeKey, makeLinkSuffix(id.GetSequence(), id.GetTag())).GetIsSealed() ||
-		t.getVersion(change.rangeKey, id.GetSequence()) != nil {
+		t.findSourceVersion(change.rangeKey, id) != nil {
 		return false
 	}
 	_, isOmitted := slices.BinarySearch(omitted.Digests, DigestOmittedVersion(change.Key, id.GetSequence()))
@@ -160,14 +166,22 @@ func (t *transaction) hasLostCopy(change incomingChange, omitted *pb.OmittedVers
 func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (isDiverged bool) {
 	h := t.getHead(change.rangeKey)
 	source := change.Version
-	switch v := t.getVersion(h.key, source.GetId().GetSequence()); {
+	v := t.findSourceVersion(h.key, source.GetId())
+	hasDisplaced := false
+	if v != nil && v.sequence != source.Id.Sequence && !removesVersion(change.Change) {
+		hasDisplaced = t.freeSequence(&h, source.Id.Sequence)
+		t.moveVersion(&h, v, source.Id.Sequence, source.Id.ForeignId)
+	}
+	switch {
 	case v == nil && object.AddsVersion(change.Change):
 		isDiverged = t.insertVersion(&h, change)
 	case v == nil && change.Type == pb.ChangeType_CHANGE_TYPE_REMOVED:
 		t.traceOmittedVersion(h.key, source, change.TimeShiftUs)
-	case v == nil || !hasVersionID(v, source.Id):
+	case v == nil || isOtherVersion(v, source.Id):
 	case removesVersion(change.Change):
-		isDiverged = !t.applyRemoval(&h, v, change.Type, slice.DeleteDelayUs)
+		if isDiverged = !t.applyRemoval(&h, v, change.Type, slice.DeleteDelayUs); isDiverged && change.Type == pb.ChangeType_CHANGE_TYPE_ABSENT {
+			t.displaceOvertakenVersion(&h, v)
+		}
 	case v.isDeleteMarker || source.IsDeleteMarker:
 		t.limitDivergence(h.key, v, divergenceNone)
 	default:
@@ -188,7 +202,7 @@ func (t *transaction) applyChange(change incomingChange, slice *pb.PageSlice) (i
 		h.current.etag, h.current.hasUniqueETag = decodeETag(change.CurrentEtag), true
 	}
 	t.saveReplicaHead(&h)
-	return isDiverged
+	return isDiverged || hasDisplaced
 }
 
 // saveReplicaHead replaces a consumed ETag only in the head, so that the record of the version stays equal to its source.
@@ -236,6 +250,8 @@ func (t *transaction) insertVersion(h *head, change incomingChange) (isDiverged 
 	if holder != nil {
 		t.yieldNullID(h, holder)
 	}
+	isDiverged = t.freeSequence(h, v.sequence)
+	t.displaceCurrentVersions(h, v.sequence)
 	// A diverged record can have outlived an earlier copy of the version.
 	if t.version >= clusterversion.Version6 {
 		t.limitDivergence(h.key, v, divergenceNone)
@@ -249,7 +265,7 @@ func (t *transaction) insertVersion(h *head, change incomingChange) (isDiverged 
 		t.setCurrentVersion(h, v)
 		h.removedDate = 0
 	}
-	return holder != nil
+	return isDiverged || holder != nil
 }
 
 // mergeVersion changes the ETag, the tags and the lock of v. It reports whether that lock stays stronger than the source's, or postpones the ETag.

@@ -75,10 +75,10 @@ func (t *transaction) preparePage(bucket *pb.BucketConfig, slice *pb.PageSlice) 
 func (t *transaction) prepareChange(
 	bucket *pb.BucketConfig, slice *pb.PageSlice, change incomingChange, removed map[versionName]bool,
 ) (*pb.CopyState, error) {
-	if err := validateChange(bucket, change.Change); err != nil || change.Version == nil || removesVersion(change.Change) {
+	if err := t.validateChange(bucket, change.Change); err != nil || change.Version == nil || removesVersion(change.Change) {
 		return &pb.CopyState{}, err
 	}
-	source, existing := change.Version, t.getVersion(change.rangeKey, change.Version.Id.Sequence)
+	source, existing := change.Version, t.findSourceVersion(change.rangeKey, change.Version.Id)
 	if retention := source.Attributes.GetRetention(); existing == nil || !retention.EqualVT(existing.details.Attributes.GetRetention()) {
 		if err := t.checkMaxRetention(bucket, retention); err != nil {
 			return nil, err
@@ -206,7 +206,7 @@ func (t *transaction) sealCopy(bucket *pb.BucketConfig, request *pb.SealCopy) er
 		return err
 	}
 	record := t.claimCopy(t.key, suffix, request.Target.GetPage())
-	if record.GetIsSealed() || t.getVersion(t.key, request.Target.GetSequence()) != nil {
+	if record.GetIsSealed() || t.findSourceVersion(t.key, &pb.VersionID{Sequence: request.Target.GetSequence(), Tag: request.Target.GetTag()}) != nil {
 		return nil
 	}
 	upload := t.getOwnUpload(record.GetContentId())

@@ -74,7 +74,7 @@ func (t *transaction) mergeRereads(request *pb.MergeRereads) error {
 	bucketID, _, _ := t.key.ParseObjectKey()
 	for _, encoded := range request.Changes {
 		change := &pb.Change{}
-		if change.UnmarshalVT(encoded) != nil || change.Version == nil || validateChange(bucket, change) != nil {
+		if change.UnmarshalVT(encoded) != nil || change.Version == nil || t.validateChange(bucket, change) != nil {
 			return object.NewError(object.InvalidRequest, "a change of the reread is malformed")
 		}
 		key := keys.MakeObjectKey(bucketID, change.Key)

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -197,6 +198,10 @@ func (s *lifecycleScan) scanVersions(firstKey keys.RangeKey, cursor, upper []byt
 
 func (s *lifecycleScan) isVersionDue(rule *pb.LifecycleRule, v *version, position versionPosition) bool {
 	if position.newerCount > 0 {
+		// The successor of a displaced version can be older than it.
+		if v.sequence > displacedStartSequence && v.sequence < displacedEndSequence && s.state.FormatVersion >= clusterversion.Version6 {
+			position.noncurrentSince = max(position.noncurrentSince, v.createdUptime)
+		}
 		return position.newerCount > rule.NewerNoncurrentVersions && s.hasAge(position.noncurrentSince, rule.NoncurrentDays)
 	}
 	if v.isDeleteMarker && rule.GetExpiredObjectDeleteMarker() {

@@ -37,8 +37,8 @@ type lister struct {
 	checksum pb.Checksum
 	// previousKey is the key of the last version that precedes the iterator.
 	previousKey keys.RangeKey
-	// hasForeignIDs is that of the bucket.
-	hasForeignIDs bool
+	// These describe the bucket.
+	hasForeignIDs, mayHaveAliases bool
 }
 
 func getListColumn(kind pb.ListKind) (column keys.Column, isKnown bool) {
@@ -64,6 +64,7 @@ func (r *reader) listEntries(startKey keys.RangeKey, bucket *pb.BucketConfig, re
 	prefix := keys.MakeObjectKey(bucketID, request.Prefix)
 	listingEnd := keys.RangeKey(keys.GetPrefixEnd(prefix))
 	l := &lister{reader: r, request: request, encoded: make([]byte, listHeaderSize, 256), hasForeignIDs: bucket.HasForeignIds}
+	l.mayHaveAliases = mayHaveAliases(bucket)
 
 	var startSuffix []byte
 	if bytes.Compare(startKey, prefix) >= 0 {
@@ -171,7 +172,7 @@ func (l *lister) decodeEntry(key keys.RangeKey, suffix, value []byte) {
 		details := l.decodeVersionFields(&l.version, suffix, value)
 		l.setSummaryEntry(&l.version.summary, !bytes.Equal(key, l.previousKey))
 		l.entry.VersionTag = l.version.tag
-		if l.hasForeignIDs {
+		if l.mayHaveAliases {
 			l.entry.ForeignId, _ = protowire.ConsumeBytes(l.findField(details, detailsForeignIDField))
 		}
 		l.decodeListedDetails(details).copyToEntry(&l.entry)

@@ -8,6 +8,7 @@ import (
 
 // A primary that is restored from older disks cannot know which sequences it has issued since. Its secondary stores one version
 // for each key and sequence, and takes the highest as the current one. So the sequences of a linked bucket follow the wall time.
+// If the lost ones were ahead of that, the secondary displaces them; see displacement.go.
 
 const (
 	// sequenceOriginUs is the start of the year 2020.

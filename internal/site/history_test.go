@@ -385,15 +385,6 @@ func TestChangeAfterTheCutThatFollowsAStepHasAnExactTime(t *testing.T) {
 	require.Equal(t, []uint64{first.Id.Sequence}, l.secondary.listRollbackSources(t, rollbackTime))
 }
 
-func TestVersionWithTheSequenceOfAnotherBlocksTheLink(t *testing.T) {
-	l := newTestLink(t)
-	l.primary.putVersion("manifest", nil)
-	require.NoError(t, l.pullChanges())
-	later := l.primary.scanBucket()[0]
-	later.Version.Id.Tag++
-	require.ErrorContains(t, l.pullChanges(later), "other content under that version ID")
-}
-
 // A gateway answers a read of a secondary only once FinishedPage has reached AppliedPage.
 func TestRelinkedSecondaryIsReadableWithoutItsPeer(t *testing.T) {
 	l := newTestLink(t)

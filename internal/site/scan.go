@@ -142,6 +142,9 @@ func (r Replica) compareScanPage(ctx context.Context, position *pb.ScanPosition,
 		}
 		isEqual := false
 		if len(remaining) > 0 && compareScanPoints(getScanPoint(remaining[0]), point) == 0 {
+			if remaining[0].Version.Id.Tag != change.Version.GetId().GetTag() {
+				difference.Changes = appendAbsence(difference.Changes, remaining[0])
+			}
 			isEqual, remaining = isEqualChange(remaining[0], change) && !diverged[versionName{string(point.key), point.sequence}], remaining[1:]
 		}
 		if !isEqual {

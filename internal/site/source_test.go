@@ -80,7 +80,6 @@ func TestInvalidChangeBlocksTheLinkAndChangesNothing(t *testing.T) {
 	}{
 		"other ETag":    {func(change *pb.Change) { change.Version.Etag.Digest[0]++ }, "other content under that version ID"},
 		"other size":    {func(change *pb.Change) { change.Version.Size++ }, "other content under that version ID"},
-		"other tag":     {func(change *pb.Change) { change.Version.Id.Tag++ }, "other content under that version ID"},
 		"delete marker": {func(change *pb.Change) { change.Version = &pb.Version{Id: change.Version.Id, IsDeleteMarker: true} }, "other content under that version ID"},
 		"later epoch": {func(change *pb.Change) {
 			change.Version.Id.Sequence = object.MakeVersionSequence(&pb.Link{Epoch: 3}, 1)

@@ -10,7 +10,5 @@
 - **Rejected.** Replacing the secondary's version would erase the only copy of an acknowledged write, and let a compromised primary bypass a lock. Moving it to a free sequence changes its version ID.
   Adding the elapsed time to the sequence lets a busy lost history overlap the new one for hours. Raising the sequence at each start misses a restored snapshot of running machines, and delays every start until there is a cluster time.
 - **Cost.** Such a sequence takes about 3 bytes more where it is stored as a varint.
-- **What remains.** The link still blocks, with its reason, if a lost version has exactly the sequence of a new one of its key. That needs a sequence that was ahead of the time: wrong clocks, or over 4,000 versions per second in one range.
-  A lost version with a higher sequence stays the current one at the secondary: `TestKnownIssueLostVersionFromAheadOfTheTimeStaysCurrent`. A `recover` in the lost history raises the sequences too.
-  A resumption does not raise the second counter, so the same conditions apply to the commands that a range of the primary has lost.
-- **Tests.** `TestRestoredPrimaryIssuesHigherSequencesThanItsLostHistory`, `TestResumptionSkipsTheSequencesAfterALostWriteToAnIdlePrimary`, `TestKeyThatARestoredPrimaryWritesAgainIsCurrentAtItsSecondary`, and for the refusal `TestVersionWithTheSequenceOfAnotherBlocksTheLink`.
+- **That fix was incomplete.** It missed [lost sequences that were ahead of the time](lost-version-stayed-current-at-a-secondary.md).
+- **Tests.** `TestRestoredPrimaryIssuesHigherSequencesThanItsLostHistory`, `TestResumptionSkipsTheSequencesAfterALostWriteToAnIdlePrimary` and `TestKeyThatARestoredPrimaryWritesAgainIsCurrentAtItsSecondary`.

@@ -170,3 +170,27 @@ func TestKeyThatARestoredPrimaryWritesAgainIsCurrentAtItsSecondary(t *testing.T)
 		})
 	}
 }
+
+// A recovery raises the sequences of the lost history above all that the restored primary issues.
+func TestWriteIsCurrentAtTheSecondaryAfterTheLossOfARecovery(t *testing.T) {
+	a, b := startLinkedSites(t)
+	a.copyDisks(syscall.SIGTERM, "", diskImageSuffix)
+	eraseNodes(t, a.cluster, "metadata-0")
+	(&failureFixture{T: t, cluster: a.cluster}).runRecover()
+	a.cluster.RunCommand(t, "range", "resume-deletions")
+	lost := a.putVersion("manifest", 10)
+	a.runSite("wait", bucket, "--timeout", testTimeout.String())
+	a.copyDisks(syscall.SIGTERM, diskImageSuffix, "")
+	later := a.putVersion("manifest", 10)
+	require.Less(t, *later, *lost)
+	a.runSite("wait", bucket, "--timeout", testTimeout.String())
+	require.Equal(t, *later, b.getHeader("manifest", "x-amz-version-id"))
+	require.True(t, b.hasVersion("manifest", lost))
+
+	// A switchover copies the lost version back, under its ID.
+	a.runSite("demote", bucket)
+	b.runSite("promote", bucket, "--accept-diverged")
+	b.runSite("wait", bucket, "--timeout", testTimeout.String())
+	require.Equal(t, *later, a.getHeader("manifest", "x-amz-version-id"))
+	require.True(t, a.hasVersion("manifest", lost))
+}
