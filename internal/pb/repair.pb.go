@@ -426,6 +426,8 @@ type VolumeTaskResult struct {
 	IncompleteSlots uint64 `protobuf:"varint,10,opt,name=incomplete_slots,json=incompleteSlots,proto3" json:"incomplete_slots,omitempty"`
 	// Repair: read errors hide records of a member. Only a repair of that member reads them again.
 	HasUnreadRecords bool `protobuf:"varint,11,opt,name=has_unread_records,json=hasUnreadRecords,proto3" json:"has_unread_records,omitempty"`
+	// Repair: skipped_cause is only that a quarantine keeps the unread blocks of a target with MemberInfo.may_lack_no_record.
+	KeepsUnreadBlocks bool `protobuf:"varint,510,opt,name=keeps_unread_blocks,json=keepsUnreadBlocks,proto3" json:"keeps_unread_blocks,omitempty"`
 	// Sweep: the size of the quarantined chunks.
 	QuarantinedBytes int64 `protobuf:"varint,50,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
 	// Sweep: the volume is replicated, and has a referenced large chunk.
@@ -544,6 +546,13 @@ func (x *VolumeTaskResult) GetIncompleteSlots() uint64 {
 func (x *VolumeTaskResult) GetHasUnreadRecords() bool {
 	if x != nil {
 		return x.HasUnreadRecords
+	}
+	return false
+}
+
+func (x *VolumeTaskResult) GetKeepsUnreadBlocks() bool {
+	if x != nil {
+		return x.KeepsUnreadBlocks
 	}
 	return false
 }
@@ -752,7 +761,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x14records_large_copies\x18< \x01(\bR\x12recordsLargeCopies\"^\n" +
 	"\x15ReencodeVolumeRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12(\n" +
-	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xc4\x05\n" +
+	"\x10target_volume_id\x18\x02 \x01(\x04R\x0etargetVolumeId\"\xf5\x05\n" +
 	"\x10VolumeTaskResult\x12*\n" +
 	"\x06volume\x18\x01 \x01(\v2\x12.rangestore.VolumeR\x06volume\x12\x1f\n" +
 	"\vmember_size\x18\x02 \x01(\x03R\n" +
@@ -767,7 +776,8 @@ const file_repair_proto_rawDesc = "" +
 	"needs_scan\x18\xf4\x03 \x01(\bR\tneedsScan\x12)\n" +
 	"\x10incomplete_slots\x18\n" +
 	" \x01(\x04R\x0fincompleteSlots\x12,\n" +
-	"\x12has_unread_records\x18\v \x01(\bR\x10hasUnreadRecords\x12+\n" +
+	"\x12has_unread_records\x18\v \x01(\bR\x10hasUnreadRecords\x12/\n" +
+	"\x13keeps_unread_blocks\x18\xfe\x03 \x01(\bR\x11keepsUnreadBlocks\x12+\n" +
 	"\x11quarantined_bytes\x182 \x01(\x03R\x10quarantinedBytes\x12(\n" +
 	"\x10has_large_copies\x18@ \x01(\bR\x0ehasLargeCopies\x12!\n" +
 	"\fcopied_bytes\x18< \x01(\x03R\vcopiedBytes\x12'\n" +

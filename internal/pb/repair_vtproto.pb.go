@@ -130,6 +130,7 @@ func (m *VolumeTaskResult) CloneVT() *VolumeTaskResult {
 	r.NeedsScan = m.NeedsScan
 	r.IncompleteSlots = m.IncompleteSlots
 	r.HasUnreadRecords = m.HasUnreadRecords
+	r.KeepsUnreadBlocks = m.KeepsUnreadBlocks
 	r.QuarantinedBytes = m.QuarantinedBytes
 	r.HasLargeCopies = m.HasLargeCopies
 	r.CopiedBytes = m.CopiedBytes
@@ -370,6 +371,9 @@ func (this *VolumeTaskResult) EqualVT(that *VolumeTaskResult) bool {
 		return false
 	}
 	if this.NeedsScan != that.NeedsScan {
+		return false
+	}
+	if this.KeepsUnreadBlocks != that.KeepsUnreadBlocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -736,6 +740,18 @@ func (m *VolumeTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsUnreadBlocks {
+		i--
+		if m.KeepsUnreadBlocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.NeedsScan {
 		i--
@@ -1128,6 +1144,9 @@ func (m *VolumeTaskResult) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NeedsScan {
+		n += 3
+	}
+	if m.KeepsUnreadBlocks {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2162,6 +2181,26 @@ func (m *VolumeTaskResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsScan = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsUnreadBlocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsUnreadBlocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1247,8 +1247,10 @@ type MemberInfo struct {
 	IsUnreadable bool `protobuf:"varint,10,opt,name=is_unreadable,json=isUnreadable,proto3" json:"is_unreadable,omitempty"`
 	// ListShardsResponse.has_full_history. Releases before cluster version 6 do not set it.
 	HasFullHistory bool `protobuf:"varint,505,opt,name=has_full_history,json=hasFullHistory,proto3" json:"has_full_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// has_unread_records is due to blocks of the current file, and no trailer shows that they hold any record.
+	MayLackNoRecord bool `protobuf:"varint,510,opt,name=may_lack_no_record,json=mayLackNoRecord,proto3" json:"may_lack_no_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberInfo) Reset() {
@@ -1354,6 +1356,13 @@ func (x *MemberInfo) GetIsUnreadable() bool {
 func (x *MemberInfo) GetHasFullHistory() bool {
 	if x != nil {
 		return x.HasFullHistory
+	}
+	return false
+}
+
+func (x *MemberInfo) GetMayLackNoRecord() bool {
+	if x != nil {
+		return x.MayLackNoRecord
 	}
 	return false
 }
@@ -1875,7 +1884,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x19.rangestore.RecalledShardR\x06shards\x12(\n" +
 	"\x10has_full_history\x18\x02 \x01(\bR\x0ehasFullHistory\x12&\n" +
 	"\x0frunning_time_us\x18\x03 \x01(\x03R\rrunningTimeUs\x12'\n" +
-	"\x0fdamaged_indexes\x18\x04 \x01(\x06R\x0edamagedIndexes\"\x85\x03\n" +
+	"\x0fdamaged_indexes\x18\x04 \x01(\x06R\x0edamagedIndexes\"\xb3\x03\n" +
 	"\n" +
 	"MemberInfo\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x04R\bvolumeId\x12\x12\n" +
@@ -1892,7 +1901,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x12has_unread_records\x18\t \x01(\bR\x10hasUnreadRecords\x12#\n" +
 	"\ris_unreadable\x18\n" +
 	" \x01(\bR\fisUnreadable\x12)\n" +
-	"\x10has_full_history\x18\xf9\x03 \x01(\bR\x0ehasFullHistory\"i\n" +
+	"\x10has_full_history\x18\xf9\x03 \x01(\bR\x0ehasFullHistory\x12,\n" +
+	"\x12may_lack_no_record\x18\xfe\x03 \x01(\bR\x0fmayLackNoRecord\"i\n" +
 	"\x14ConfirmRepairRequest\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rangestore.MemberIDR\x06member\x12\x1d\n" +
 	"\n" +

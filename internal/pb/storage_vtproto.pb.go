@@ -439,6 +439,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.HasUnreadRecords = m.HasUnreadRecords
 	r.IsUnreadable = m.IsUnreadable
 	r.HasFullHistory = m.HasFullHistory
+	r.MayLackNoRecord = m.MayLackNoRecord
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1193,6 +1194,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.HasFullHistory != that.HasFullHistory {
+		return false
+	}
+	if this.MayLackNoRecord != that.MayLackNoRecord {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2594,6 +2598,18 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayLackNoRecord {
+		i--
+		if m.MayLackNoRecord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HasFullHistory {
 		i--
 		if m.HasFullHistory {
@@ -3526,6 +3542,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasFullHistory {
+		n += 3
+	}
+	if m.MayLackNoRecord {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6555,6 +6574,26 @@ func (m *MemberInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFullHistory = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackNoRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackNoRecord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,6 +85,8 @@ type Member struct {
 	expectedDigest uint64
 	// The lost records may be in blocks that the last load could not read, or in the file with unreadableSuffix.
 	hasUnreadBlocks, hasFormerFile bool
+	// hasLossEvidence means that a digest has shown the unread blocks to hide records, or can show that they hide none.
+	hasLossEvidence bool
 	// lossCount is pb.MemberInfo.LossCount.
 	lossCount uint64
 	// hasFullHistory is pb.ListShardsResponse.HasFullHistory.
@@ -145,6 +147,7 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(), LossCount: m.lossCount,
 		ShardCount: uint64(m.totals.ShardCount), StoredBytes: m.totals.StoredBytes, InventoryDigest: m.totals.IntactDigest,
 		HasUnreadRecords: m.hasUnreadRecords(), IsUnreadable: errors.Is(m.loadErr, errFileUnreadable), HasFullHistory: m.hasFullHistory,
+		MayLackNoRecord: m.hasUnreadRecords() && m.loadErr == nil && !m.hasFormerFile && !m.hasLossEvidence,
 	}, nil
 }
 
@@ -244,6 +247,7 @@ func (m *Member) loadFile(useFooter bool) error {
 	}
 	if err == nil {
 		m.hasUnreadBlocks = loaded.hasUnreadBlocks
+		m.hasLossEvidence = m.hasUnreadBlocks && (m.hasLossEvidence || loaded.fullDigest != nil || lostDigest != 0)
 	}
 	if err == nil && m.hasUnreadBlocks && (!m.hasTotals || loaded.footer.offset > 0 ||
 		lostDigest == 0 && (loaded.unreadableStart < m.formerFooterStart || loaded.unreadableEnd > m.formerFooterEnd)) {

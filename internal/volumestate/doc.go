@@ -6,7 +6,8 @@
 //  1. A member is complete if it was opened in its current boot, was compared with a complete member and skipped no chunk,
 //     or was found to hold every referenced chunk by a scan. It has each chunk that is or can become referenced.
 //     A scan that misses a chunk refutes the slot. The record keeps that, and only another scan makes the slot complete.
-//  2. A volume is healthy if every slot has a complete, undamaged member that is online.
+//  2. A volume is healthy if every slot has a complete, undamaged member that is online. Unread blocks that only a quarantine
+//     keeps, and in which no digest shows a record, are no damage.
 //  3. The record names each replaced disk as a former member until a scan has verified all current members.
 //  4. A scan verifies nothing while a range holds its deletions or its archive lags, because a recovery changes references.
 //  5. A disk is released only if no record names it. A disk that cannot be read may hold members that no record names any

@@ -17,6 +17,8 @@ type Evidence struct {
 	// verified members had every referenced chunk in a scan. They are neither unproven nor damaged.
 	verified slotset.Set
 	damaged  slotset.Set
+	// keepingUnread members are complete, and report damage only for unread blocks that a quarantine keeps.
+	keepingUnread slotset.Set
 	// fullHistory members had run since the volume opened, in a scan of their current boot.
 	fullHistory slotset.Set
 	// scanning members have not been invalidated since the running scan began.
@@ -95,6 +97,7 @@ func (e *Evidence) InvalidateMembers(slots slotset.Set) {
 	e.verified &^= slots
 	e.scanning &^= slots
 	e.fullHistory &^= slots
+	e.keepingUnread &^= slots
 }
 
 // ReplaceMember records that slot has another disk, or none.
@@ -114,12 +117,26 @@ func (e *Evidence) RecordDamage(slots slotset.Set) {
 	e.verified &^= slots
 }
 
-// BeginRepair precedes the repair of slot in place, which may leave it partial.
+// BeginRepair precedes the repair of slot in place, which may leave it partial. That of a member in GetKeepingUnreadSlots is a
+// periodic check, and changes nothing before EndRepair.
 func (e *Evidence) BeginRepair(slot int) {
-	if !e.unproven.HasSlot(slot) {
+	if !(e.unproven | e.keepingUnread).HasSlot(slot) {
 		e.InvalidateMembers(1 << slot)
 	}
 }
+
+// EndRepair follows every repair of slot in place, before its result is recorded.
+func (e *Evidence) EndRepair(slot int, keepsUnreadBlocks bool) {
+	if e.keepingUnread.HasSlot(slot) && !keepsUnreadBlocks {
+		e.InvalidateMembers(1 << slot)
+	}
+}
+
+// RecordKeptUnreadBlocks follows RecordCompleteMembers for a member whose only damage is unread blocks that a quarantine keeps.
+func (e *Evidence) RecordKeptUnreadBlocks(slots slotset.Set) { e.keepingUnread |= slots &^ e.unproven }
+
+// GetKeepingUnreadSlots returns the members whose reports of damage the caller ignores. It repairs them periodically instead.
+func (e *Evidence) GetKeepingUnreadSlots() slotset.Set { return e.keepingUnread }
 
 // ClearDamage follows a repair of slot. The member reports any damage that remains.
 func (e *Evidence) ClearDamage(slot int) { e.damaged &^= 1 << slot }
@@ -159,7 +176,7 @@ func (e *Evidence) RecordScan(result ScanResult, dataCount int) {
 	}
 	e.RecordRefutedMembers(incomplete)
 	e.refuted &^= complete
-	proven := complete &^ (e.damaged | result.Damaged)
+	proven := complete &^ (e.damaged | result.Damaged&^e.keepingUnread)
 	e.RecordCompleteMembers(proven)
 	if proven != 0 { // A comparison with a complete member spares the members without a verdict another scan.
 		e.compared &= complete | e.refuted

@@ -214,7 +214,7 @@ func (s *scheduler) observeReportedMembers(d *disk) {
 		if v == nil {
 			continue
 		}
-		if slots := v.getSlotsOn(d) &^ v.getEvidence().GetDamagedSlots(); slots != 0 {
+		if slots := v.getSlotsOn(d) &^ (v.getEvidence().GetDamagedSlots() | v.getEvidence().GetKeepingUnreadSlots()); slots != 0 {
 			v.getEvidence().RecordDamage(slots)
 			v.retryAt = max(v.retryAt, v.repairedAt+damageReportLag)
 			s.allocator.closeVolume(id, 0)

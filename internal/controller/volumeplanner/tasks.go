@@ -155,6 +155,9 @@ func (s *scheduler) startRepair(v *volume, next action) {
 			// The task may have withdrawn the comparison, without which the next planner knows no complete member on the disk.
 			target.withdrawComparison()
 			s.finishTask(v, result.GetVolume(), reloaded)
+			if next.kind == actionHeal {
+				v.changeMembers(func() { v.getEvidence().EndRepair(next.slot, isCompleteWithUnreadBlocks(result)) })
+			}
 			switch {
 			case err == nil:
 				s.finishRepair(v, task, result)
@@ -170,8 +173,20 @@ func (s *scheduler) startRepair(v *volume, next action) {
 	})
 }
 
+// isCompleteWithUnreadBlocks is false for a nil result.
+func isCompleteWithUnreadBlocks(result *pb.VolumeTaskResult) bool {
+	return result.GetKeepsUnreadBlocks() && result.UnreachableSlots == 0 && !result.NeedsScan
+}
+
 func (s *scheduler) finishRepair(v *volume, task *repairTask, result *pb.VolumeTaskResult) {
 	s.repairedBytes += result.WrittenBytes
+	keepsUnreadBlocks := isCompleteWithUnreadBlocks(result)
+	if keepsUnreadBlocks {
+		if !v.getEvidence().GetKeepingUnreadSlots().HasSlot(task.slot) {
+			s.logger.Warn("a complete member keeps unreadable blocks", "volume_id", v.id, "slot", task.slot, "cause", result.SkippedCause)
+		}
+		result.SkippedCause = ""
+	}
 	s.recordSkippedChunks(v, task.slot, result)
 	unchanged := v.getUnchangedSlots(task.disks, task.bootIDs)
 	for slot := range (slotset.Set(result.IncompleteSlots) & unchanged).ListSlots() {
@@ -182,7 +197,9 @@ func (s *scheduler) finishRepair(v *volume, task *repairTask, result *pb.VolumeT
 	silent := slotset.Set(result.UnreachableSlots) &^ task.absent
 	hasMemberReturned := v.getSlotsIn(conditionOnline)&task.absent&^(1<<task.slot) != 0
 	if result.UnreachableSlots == 0 && !result.NeedsScan && result.SkippedCause == "" {
-		v.recordCompleteMembers(compared)
+		if v.recordCompleteMembers(compared); keepsUnreadBlocks {
+			v.getEvidence().RecordKeptUnreadBlocks(compared & (1 << task.slot))
+		}
 	} else if silent == 0 && !hasMemberReturned {
 		v.getEvidence().RecordComparedMembers(compared)
 	}

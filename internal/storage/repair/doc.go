@@ -22,6 +22,7 @@
 //     are discarded only if another member is complete, or a scan has found every referenced chunk without them.
 //  9. No scan proves anything about quarantined chunks. So while any range has a quarantine that may cover the volume, records
 //     and headers with read errors are discarded only if as many members as a read needs have a full history.
+//     Blocks in which no digest shows a record are kept too, but the result lets the planner count their member as complete.
 //
 // A task trusts its request only for what to try, and for facts about named boots, which stay true: a
 // stale or repeated request is harmless.

@@ -10,6 +10,8 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
+var errMayBeQuarantined = errors.New("may be the last copy of a quarantined chunk")
+
 // checkQuarantine returns nil if records that read errors hide from a member cannot be the needed shards of a quarantined chunk.
 // Nothing lists those chunks, so neither a scan nor a member that one has made complete proves that.
 //
@@ -54,8 +56,8 @@ func (w *Worker) checkUnreadRecords(ctx context.Context, members *memberStatusSe
 		return errors.New(describeUnreadRecords(w.address, member))
 	}
 	if err := w.checkQuarantine(ctx, members); err != nil {
-		return fmt.Errorf("the member of volume %d on disk %016x of %s has unreadable records, which may be the last copy of a "+
-			"quarantined chunk: %w", member.VolumeId, member.DiskId, w.address, err)
+		return fmt.Errorf("the member of volume %d on disk %016x of %s has unreadable records, which %w: %w",
+			member.VolumeId, member.DiskId, w.address, errMayBeQuarantined, err)
 	}
 	return nil
 }

@@ -3,9 +3,11 @@ package repair_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,6 +126,48 @@ func TestFormerMemberWithAnUnreadableQuarantinedChunkIsKept(t *testing.T) {
 
 			c.nodes[0].fileSystem.unreadableBytes.Store(nil)
 			c.waitUntil("the member is released", func() bool { return releaseMember() == nil })
+			c.requireComplete(chunks...)
+		})
+	}
+}
+
+// The unreadable block is the whole last batch of the first node. That has the only copy of a quarantined chunk, which no digest shows.
+func TestUnreadableLastBlockIsKeptWithoutDegradingItsVolume(t *testing.T) {
+	t.Parallel()
+	for _, isErrorPermanent := range []bool{false, true} {
+		t.Run(fmt.Sprintf("permanent=%t", isErrorPermanent), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.openVolume(1, 2)
+			chunks := append(c.storeChunks(2, smallSize), c.storeChunks(1, smallSize)...)
+			crashImage := c.saveImage(0)
+			content, err := os.ReadFile(c.getMemberPath(0))
+			require.NoError(t, err)
+			c.quarantineLastCopy(chunks[2], 1, 2)
+			c.restartAllNodes()
+			c.nodes[0].fileSystem.unreadableBytes.Store(new(content[len(content)-64:]))
+			c.restartNode(0, crashImage)
+			planner, _ := c.startPlanner(c)
+			c.waitUntilHealthy(planner)
+			require.Never(t, func() bool { return planner.GetStatus().DegradedCount > 0 }, 3*time.Second, 20*time.Millisecond)
+			hasUnreadRecords := func() bool {
+				info, err := c.getMemberInfo(0)
+				require.NoError(t, err)
+				return info.HasUnreadRecords
+			}
+			require.True(t, hasUnreadRecords())
+
+			if isErrorPermanent {
+				c.runLocked(func() { c.isQuarantining = false })
+				chunks = chunks[:2]
+			} else {
+				c.nodes[0].fileSystem.unreadableBytes.Store(nil)
+			}
+			c.waitUntil("the block is read or discarded", func() bool { return !hasUnreadRecords() })
+			for index := range c.nodes {
+				c.waitUntil("the members agree", func() bool { return c.countShards(index) == len(chunks) })
+			}
+			c.waitUntilHealthy(planner)
 			c.requireComplete(chunks...)
 		})
 	}

@@ -30,10 +30,11 @@ type memberRepair struct {
 	unchecked slotset.Set
 	// hasFormerShards means that the target already had shards of the slot.
 	hasFormerShards bool
-	// These three are the fields of pb.VolumeTaskResult.
-	incomplete   slotset.Set
-	skippedCause string
-	needsScan    bool
+	// These four are the fields of pb.VolumeTaskResult.
+	keepsUnreadBlocks bool
+	incomplete        slotset.Set
+	skippedCause      string
+	needsScan         bool
 	// writtenBytes counts the shards of finished passes.
 	writtenBytes int64
 }
@@ -84,12 +85,12 @@ func (w *Worker) repairMember(ctx context.Context, request *pb.RepairMemberReque
 	}
 	// Read errors can last. As a skip, the comparison is repeated after all other repairs, and the status names the disk.
 	for slot := range (r.unchecked & r.members.unread &^ (1 << r.slot)).ListSlots() {
-		r.unchecked &^= 1 << slot
+		r.unchecked, r.keepsUnreadBlocks = r.unchecked&^(1<<slot), false
 		r.skippedCause = cmp.Or(r.skippedCause, describeUnreadRecords(record.Members[slot].Address, getMemberID(record, slot)))
 	}
 	result.Volume, result.WrittenBytes, result.SkippedCause = r.record, r.writtenBytes, r.skippedCause
 	result.IncompleteSlots, result.NeedsScan = uint64(r.incomplete), r.needsScan
-	result.HasUnreadRecords = r.members.unread != 0
+	result.HasUnreadRecords, result.KeepsUnreadBlocks = r.members.unread != 0, r.keepsUnreadBlocks
 	if r.skippedCause != "" {
 		result.CompleteSlots = 0
 	}
@@ -208,10 +209,11 @@ func (r *memberRepair) completeTarget(ctx context.Context) error {
 	if err := r.withdrawIncompleteComparisons(ctx); err != nil {
 		return err
 	}
-	r.skippedCause = pass.describeSkippedChunks()
+	r.skippedCause, r.keepsUnreadBlocks = pass.describeSkippedChunks(), false
 	// One complete member lists every needed chunk, so the pass has rebuilt or skipped each.
 	if info.HasUnreadRecords {
 		if err := r.checkUnreadTarget(ctx, 1); err != nil {
+			r.keepsUnreadBlocks = r.skippedCause == "" && info.MayLackNoRecord && errors.Is(err, errMayBeQuarantined)
 			r.skippedCause = err.Error()
 		}
 	}
