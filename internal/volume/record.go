@@ -62,18 +62,17 @@ func (r *volumeRecord) getMemberID(slot int) *pb.MemberID {
 	return &pb.MemberID{DiskId: r.disks[slot].diskID, VolumeId: r.Id}
 }
 
-// getRecord returns the cached record, or looks it up once for all concurrent callers.
+// getRecord returns the cached record, or looks it up once for the concurrent callers that would wait in the same queue.
 func (c *Client) getRecord(ctx context.Context, volumeID uint64) (*volumeRecord, error) {
 	if record, ok := c.records.getValue(volumeID); ok {
 		return record, nil
 	}
-	lookup := c.recordLookups.DoChan(strconv.FormatUint(volumeID, 10), func() (any, error) {
-		if admission.GetLabel(ctx).Class == admission.ClassInteractive {
-			// The lookup then takes one round trip instead of two.
-			return c.fetchRecord(admission.WithRequest(c.ctx, admission.GetOwner(ctx), admission.ClassInteractive), volumeID)
-		}
-		return c.fetchRecord(c.ctx, volumeID)
-	})
+	lookupContext, name := c.ctx, strconv.FormatUint(volumeID, 10)
+	if label := admission.GetLabel(ctx); label.Class == admission.ClassInteractive {
+		// The lookup then takes one round trip instead of two.
+		lookupContext, name = admission.WithRequest(c.ctx, admission.GetOwner(ctx), label.Class), fmt.Sprint(volumeID, label.Tenant)
+	}
+	lookup := c.recordLookups.DoChan(name, func() (any, error) { return c.fetchRecord(lookupContext, volumeID) })
 	select {
 	case result := <-lookup:
 		return result.Val.(*volumeRecord), result.Err
