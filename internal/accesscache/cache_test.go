@@ -104,3 +104,26 @@ func TestCallerSharesOnlyTheCurrentEntryOfALoadInItsGroup(t *testing.T) {
 		})
 	}
 }
+
+type sharedSize int
+
+func (s *sharedSize) GetSize() int { return int(*s) }
+
+func TestLargestTenantLosesItsEntriesFirst(t *testing.T) {
+	const entryCount = 100
+	cache, shared := NewCache[int, int](&Tracker{}, 10*entryCount*entryOverhead), sharedSize(entryCount*entryOverhead)
+	for key := range 10 * entryCount {
+		cache.PutEntry(-1-key, Entry[int]{AccountID: "large", Size: 10 * entryOverhead})
+		cache.PutEntry(key/10, Entry[int]{AccountID: "small", Shared: []SharedValue{&shared}})
+	}
+	for key := range entryCount {
+		_, found := cache.GetValue(key)
+		require.True(t, found, key)
+	}
+	require.LessOrEqual(t, cache.size, cache.maxSize)
+	for key := range cache.entries {
+		cache.RemoveEntry(key)
+	}
+	require.Zero(t, cache.size)
+	require.Empty(t, cache.shares)
+}

@@ -63,6 +63,7 @@ var parameterForms = map[string]struct {
 	"PolicyName":      {"1 to 128 letters, digits and characters of _+=,.@-", matchName(1, 128)},
 	"RoleSessionName": {"2 to 64 letters, digits and characters of _+=,.@-", matchName(2, 64)},
 	"Path":            {"at most 512 printable ASCII characters that begin and end with /", pathPattern.MatchString},
+	"PathPrefix":      {"at most 512 bytes", func(text string) bool { return len(text) <= 512 }},
 	"Description":     {"at most 1,000 bytes", func(text string) bool { return len(text) <= 1000 }},
 	"Status":          {"Active or Inactive", matchChoice("Active", "Inactive")},
 	"Scope":           {"All, AWS or Local", matchChoice("All", "AWS", "Local")},
@@ -150,12 +151,28 @@ func (o queryOperation) checkParameters(callName string, parameters map[string]s
 
 func (q *queryCall) getAccountID() string { return q.Principal.GetAccountID() }
 
+// evaluateResource decides the call's action on the resource with this ARN.
+func (q *queryCall) evaluateResource(arn string) (authorization.Decision, error) {
+	evaluate := func() authorization.Decision {
+		return authorization.EvaluateManagementRequest(q.Principal, q.action, arn, q.Conditions)
+	}
+	if authorization.IsCostly(q.Principal, nil, len(arn), q.Conditions) {
+		return q.Evaluations.RunEvaluation(q.ctx, q.Principal, evaluate)
+	}
+	return evaluate(), nil
+}
+
 // authorizeResource checks the call's action on the resource with this ARN.
 func (q *queryCall) authorizeResource(arn string) error {
-	if decision := authorization.EvaluateManagementRequest(q.Principal, q.action, arn, q.Conditions); !decision.IsAllowed() {
-		return object.NewError(object.AccessDenied, "The action %s on %s is denied, because %s.", q.action, arn, decision.DescribeCause())
+	decision, err := q.evaluateResource(arn)
+	if err == nil && !decision.IsAllowed() {
+		return q.newDenialError(arn, decision)
 	}
-	return nil
+	return err
+}
+
+func (q *queryCall) newDenialError(arn string, decision authorization.Decision) error {
+	return object.NewError(object.AccessDenied, "The action %s on %s is denied, because %s.", q.action, arn, decision.DescribeCause())
 }
 
 // authorizeListing checks the action on every resource of a kind, such as "user", under the PathPrefix parameter.

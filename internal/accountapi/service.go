@@ -72,8 +72,10 @@ type Request struct {
 	Body             []byte
 	Principal        *authorization.Principal
 	Conditions       *policy.Conditions
-	Now              time.Time
-	ClusterVersion   clusterversion.Version
+	// Evaluations may be nil.
+	Evaluations    *authorization.EvaluationGate
+	Now            time.Time
+	ClusterVersion clusterversion.Version
 }
 
 // Response has CallName and AuditDetails also with an error.

@@ -78,10 +78,12 @@ func (q *queryCall) authorizeSession(session *pb.Session, resource string) error
 		return err
 	case principal.Account == nil || session.AccountId != principal.Account.Id:
 		return object.NewError(object.AccessDenied, "Only a key of the account may have a session with its own rights.")
-	case authorization.EvaluateManagementRequest(principal, q.action, resource, q.Conditions) == authorization.DeniedByPolicy:
-		return q.authorizeResource(resource)
 	}
-	return nil
+	decision, err := q.evaluateResource(resource)
+	if decision == authorization.DeniedByPolicy {
+		return q.newDenialError(resource, decision)
+	}
+	return err
 }
 
 func (q *queryCall) issueSession(session *pb.Session, resource string) (_ elements, err error) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"strings"
 	"sync/atomic"
+	"weak"
 
 	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/authorization"
@@ -21,8 +22,8 @@ import (
 const (
 	sessionTokenName = "x-amz-security-token"
 	sessionCacheSize = 64 << 20
-	// sessionSizeFactor estimates the memory of an opened session from the size of its token.
-	sessionSizeFactor = 6
+	// sessionSizeFactor estimates the memory of an opened session, without its compiled policy, from the size of its token.
+	sessionSizeFactor = 4
 )
 
 // SessionCredentials are what a client signs a session's requests with.
@@ -33,14 +34,17 @@ type openedSession struct {
 	token   string
 	content *pb.Session
 	policy  *policy.Policy
-	// derived is valid while its parent is the current principal of the parent key.
-	derived    atomic.Pointer[derivedSession]
+	// derived is valid while its parent is the current principal of the parent key. It is weak, because this cache does not
+	// count the policies of that parent.
+	derived    atomic.Pointer[weak.Pointer[derivedSession]]
 	signingKey atomic.Pointer[signingKey]
 }
 
 type derivedSession struct {
-	parent, principal *authorization.Principal
-	secret            string
+	parent *authorization.Principal
+	secret string
+	// principal is not a pointer, so that a request which uses it keeps the whole value.
+	principal authorization.Principal
 }
 
 // IssueSession completes session, which has its account, role, name, policy and expiry. Nothing is stored.
@@ -97,7 +101,9 @@ func (a *Authenticator) openSession(keyID, token string) (*openedSession, error)
 			return nil, err
 		}
 	}
-	a.sessions.PutEntry(opened.content.KeyId, accesscache.Entry[*openedSession]{Value: opened, Size: sessionSizeFactor * len(token)})
+	a.sessions.PutEntry(opened.content.KeyId, accesscache.Entry[*openedSession]{
+		Value: opened, AccountID: opened.content.AccountId, Size: sessionSizeFactor*len(token) + opened.policy.GetSize(),
+	})
 	return opened, nil
 }
 
@@ -116,10 +122,13 @@ func (a *Authenticator) getSessionCredential(ctx context.Context, keyID, token s
 	} else if err != nil {
 		return credential{}, err
 	}
-	derived := opened.derived.Load()
-	if derived == nil || derived.parent != parent {
-		derived = &derivedSession{parent, parent.DeriveSession(opened.content, opened.policy), deriveSessionSecret(parent.Key, token)}
-		opened.derived.Store(derived)
+	var derived *derivedSession
+	if pointer := opened.derived.Load(); pointer != nil {
+		derived = pointer.Value()
 	}
-	return credential{principal: derived.principal, secret: derived.secret, state: a.getKeyState(parent.Key.Id), signingKey: &opened.signingKey}, nil
+	if derived == nil || derived.parent != parent {
+		derived = &derivedSession{parent, deriveSessionSecret(parent.Key, token), *parent.DeriveSession(opened.content, opened.policy)}
+		opened.derived.Store(new(weak.Make(derived)))
+	}
+	return credential{principal: &derived.principal, secret: derived.secret, state: a.getKeyState(parent.Key.Id), signingKey: &opened.signingKey}, nil
 }

@@ -39,7 +39,7 @@ func NewBucket(record *pb.Bucket) (bucket *Bucket, err error) {
 // MakeCacheEntry describes b, whose load began at stamp.
 func (b *Bucket) MakeCacheEntry(stamp accesscache.Stamp) accesscache.Entry[*Bucket] {
 	return accesscache.Entry[*Bucket]{Value: b, Stamp: stamp, Subjects: []accesscache.Subject{accesscache.GetBucketSubject(b.Record.Name)},
-		Size: compiledSizeFactor * b.Record.Access.SizeVT()}
+		AccountID: b.Record.AccountId, Size: decodedSizeFactor*b.Record.Access.SizeVT() + b.policy.GetSize()}
 }
 
 // GetRecord returns nil for a nil bucket.

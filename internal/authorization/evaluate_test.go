@@ -26,7 +26,7 @@ func makeDocument(effect policy.Effect, principal string) []byte {
 
 func makeUser(t testing.TB, document []byte) *Principal {
 	principal, err := NewPrincipal(&pb.Principal{Key: &pb.AccessKey{AccountId: "own"}, Account: &pb.Account{Id: "own"},
-		User: &pb.User{Id: "agent-id", InlinePolicies: []*pb.PolicyDocument{{Content: document}}}})
+		User: &pb.User{Id: "agent-id", InlinePolicies: []*pb.PolicyDocument{{Content: document}}}}, &PolicyCache{})
 	require.NoError(t, err)
 	return principal
 }
@@ -44,7 +44,7 @@ func makeBucket(t testing.TB, accountID string, effect policy.Effect) *Bucket {
 
 func TestEveryCombinationOfEffectsFollowsTheRules(t *testing.T) {
 	allGrants := []*pb.Grant{{Bucket: Wildcard, Actions: []string{Wildcard}}}
-	provider, err := NewPrincipal(&pb.Principal{Key: &pb.AccessKey{IsProvider: true, Grants: allGrants}, Account: &pb.Account{Id: "own"}})
+	provider, err := NewPrincipal(&pb.Principal{Key: &pb.AccessKey{IsProvider: true, Grants: allGrants}, Account: &pb.Account{Id: "own"}}, &PolicyCache{})
 	require.NoError(t, err)
 	callers := []struct {
 		principal *Principal

@@ -24,8 +24,11 @@ const (
 	ProviderRole = "provider"
 )
 
-// compiledSizeFactor estimates the memory of a compiled policy from the size of its document.
-const compiledSizeFactor = 3
+// decodedSizeFactor estimates the memory of a decoded record from its encoded size.
+const decodedSizeFactor = 3
+
+// policyReferenceSize is the memory of the references of a principal and of its cache entry to one policy.
+const policyReferenceSize = 48
 
 var builtinPolicies = map[string]string{
 	"AmazonS3FullAccess":     `{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Action":"s3:*","Resource":"*"}]}`,
@@ -56,12 +59,13 @@ type Principal struct {
 
 	policies      []*policy.Policy
 	sessionPolicy *policy.Policy
-	size          int
+	// cost is that of policies.
+	cost policy.Cost
 }
 
 // NewPrincipal compiles the policies of loaded, which it takes over.
-func NewPrincipal(loaded *pb.Principal) (*Principal, error) {
-	p := &Principal{Key: loaded.Key, Account: loaded.Account, User: loaded.User, size: compiledSizeFactor * loaded.SizeVT()}
+func NewPrincipal(loaded *pb.Principal, cache *PolicyCache) (*Principal, error) {
+	p := &Principal{Key: loaded.Key, Account: loaded.Account, User: loaded.User}
 	if p.Account != nil {
 		p.Key.Grants = nil
 	}
@@ -75,11 +79,11 @@ func NewPrincipal(loaded *pb.Principal) (*Principal, error) {
 		}
 	}
 	for _, document := range documents {
-		compiled, err := policy.CompileIdentityPolicy(document.Content)
+		compiled, err := cache.compilePolicy(document.Content)
 		if err != nil {
 			return nil, fmt.Errorf("compile policy %q of user %q: %w", document.Name, p.User.Name, err)
 		}
-		p.policies = append(p.policies, compiled)
+		p.policies, p.cost = append(p.policies, compiled), p.cost.AddCost(compiled.GetCost())
 	}
 	p.User.InlinePolicies, p.User.Attachments = nil, nil
 	return p, nil
@@ -94,7 +98,12 @@ func (p *Principal) MakeCacheEntry(stamp accesscache.Stamp) accesscache.Entry[*P
 	if p.User != nil {
 		subjects = append(subjects, accesscache.GetUserSubject(p.User.Id))
 	}
-	return accesscache.Entry[*Principal]{Value: p, Stamp: stamp, Subjects: subjects, Size: p.size}
+	entry := accesscache.Entry[*Principal]{Value: p, Stamp: stamp, Subjects: subjects, AccountID: p.GetAccountID(),
+		Size: decodedSizeFactor*(p.Key.SizeVT()+p.Account.SizeVT()+p.User.SizeVT()) + policyReferenceSize*len(p.policies)}
+	for _, compiled := range p.policies {
+		entry.Shared = append(entry.Shared, compiled)
+	}
+	return entry
 }
 
 // DeriveSession returns the principal of a session of p. compiled is nil if the session has no policy.

@@ -204,7 +204,7 @@ func (t *controllerTerm) handleRequest(ctx context.Context, request *pb.ControlR
 	case *pb.ControlRequest_ListRanges:
 		response.RangeReports, response.NextKey = t.directory.ListPage(operation.ListRanges.GetKey(), operation.ListRanges.GetLimit())
 	case *pb.ControlRequest_LoadPrincipals:
-		response.Principals, err = t.keys.LoadPrincipals(operation.LoadPrincipals.GetNames())
+		response.Principals, err = t.keys.LoadPrincipals(operation.LoadPrincipals)
 	case *pb.ControlRequest_ReportUsage:
 		t.usage.AddReport(operation.ReportUsage)
 	case *pb.ControlRequest_Initialize:

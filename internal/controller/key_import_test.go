@@ -70,11 +70,11 @@ func (c *testCluster) mayReadLocked(keyID, bucketName string) bool {
 	view, err := c.openView(keys.MakeSystemKey())
 	assert.NoError(c, err)
 	defer view.Iterator.Close()
-	loaded, err := systemstate.ReadPrincipal(view, &pb.PrincipalName{KeyId: keyID})
+	loaded, err := systemstate.ReadPrincipal(view, &pb.PrincipalName{KeyId: keyID}, 0)
 	if !assert.NoError(c, err) || loaded.Key == nil || loaded.Key.IsDisabled {
 		return false
 	}
-	principal, err := authorization.NewPrincipal(loaded)
+	principal, err := authorization.NewPrincipal(loaded, &authorization.PolicyCache{})
 	assert.NoError(c, err)
 	record, err := systemstate.ReadBucketHeader(view, bucketName)
 	assert.NoError(c, err)

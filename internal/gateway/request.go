@@ -127,6 +127,8 @@ type DeleteItem struct {
 	// Refusal, unless nil, is the item's result: the caller has rejected it. Keeping such items in
 	// the list keeps the ranks, which scope the request token, equal across retries.
 	Refusal error
+	// ReportProgress, unless nil, is called when the item has a result. Calls for several items are concurrent.
+	ReportProgress func()
 }
 
 // DeleteResult is the result of one DeleteItem.

@@ -23,6 +23,11 @@ const (
 	deletionPoolSize = 16 * maxDeleteConcurrency * deletionWorkerSize
 )
 
+// GetDeletionWorkerSize returns the memory of the goroutines of a DeleteObjects call with itemCount items.
+func GetDeletionWorkerSize(itemCount int) int {
+	return deletionWorkerSize * min(itemCount, maxDeleteConcurrency)
+}
+
 // ReserveDeletions waits until a DeleteObjects call of up to itemCount items may run, and fails with SlowDown.
 // The caller calls release after that call.
 func (g *Gateway) ReserveDeletions(ctx context.Context, itemCount int) (release func(), err error) {
@@ -69,6 +74,9 @@ func (g *Gateway) DeleteObjects(ctx context.Context, caller Caller, bucket strin
 					continue
 				}
 				result.VersionResult, result.Err = g.deleteItem(ctx, &caller, bucket, scopes[index], &items[index])
+				if report := items[index].ReportProgress; report != nil {
+					report()
+				}
 				// A critical metadata disk refuses only the items that remove no version. The others free its space.
 				if result.Err != nil && !isRejection(result.Err) && !errors.Is(result.Err, object.StorageFull) {
 					return result.Err

@@ -133,8 +133,8 @@ func New(options Options) *Member {
 	member := &Member{options: options, clusterTime: clock.NewCluster(options.Clock), wakeup: make(chan struct{}, 1), metrics: newMetrics()}
 	member.alignmentFraction = rand.Float64()
 	member.principals = accesscache.NewCache[principalName, *authorization.Principal](&member.tracker, principalCacheSize)
-	member.loader = principalLoader{controller: options.Metadata, tracker: &member.tracker, queued: map[principalName]*principalLoad{},
-		requested: make(chan struct{}, 1)}
+	member.loader = principalLoader{member: member, queued: map[principalName]*principalLoad{},
+		requested: make(chan struct{}, 1), policyRequested: make(chan struct{}, 1)}
 	member.latest.Store(&snapshot{replaced: make(chan struct{})})
 	return member
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rangestore/rangestore/internal/accesscache"
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
@@ -19,14 +20,23 @@ const (
 	// principalCacheSize holds about 100,000 keys with short policies.
 	principalCacheSize = 128 << 20
 	maxLoadCount       = 512
+	// The calls that all tenants share carry no user whose records exceed maxSharedUserSize.
+	maxSharedUserSize = 16 << 10
+	// policyWorkerCount goroutines load the larger users, and compile all policies.
+	policyWorkerCount = 4
 )
 
 type principalName struct{ keyID, accountID string }
 
-// principalLoad is one name in one call to the controller.
+// principalLoad is one read of a name from the controller.
 type principalLoad struct {
 	name principalName
 	done chan struct{}
+	// answer is nil if the load has failed, or needs none.
+	answer     *pb.Principal
+	answeredAt time.Time
+	// isCached means that the cache has or had principal.
+	isCached bool
 	// principal is nil if the key does not exist.
 	principal     *authorization.Principal
 	stamp         accesscache.Stamp
@@ -34,16 +44,20 @@ type principalLoad struct {
 	err           error
 }
 
-// principalLoader has one call in flight, which bounds the load that requests with unknown keys can cause.
+// principalLoader has one shared call in flight, which bounds the load that requests with unknown keys can cause. That call
+// reveals the account of a key. The work that grows with the key's policies is then done in the turn of that account.
 type principalLoader struct {
-	controller Controller
-	tracker    *accesscache.Tracker
+	member   *Member
+	policies authorization.PolicyCache
 
 	mutex sync.Mutex
 	// queue has the loads whose call has not begun, and queued indexes it.
 	queue     []*principalLoad
 	queued    map[principalName]*principalLoad
 	requested chan struct{}
+	// policyQueue has the answered loads of users with policies.
+	policyQueue     admission.FairQueue[*principalLoad]
+	policyRequested chan struct{}
 }
 
 // startLoad returns a load whose call begins after this one.
@@ -75,6 +89,11 @@ func (l *principalLoader) takeBatch() []*principalLoad {
 }
 
 func (l *principalLoader) runLoads(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for range policyWorkerCount {
+		workers.Go(func() { l.runPolicyLoads(ctx) })
+	}
 	for {
 		select {
 		case <-l.requested:
@@ -83,10 +102,14 @@ func (l *principalLoader) runLoads(ctx context.Context) {
 		}
 		hasMiss := false
 		for batch := l.takeBatch(); len(batch) > 0; {
-			answered := batch[:l.callController(ctx, batch)]
+			answered := batch[:l.callController(ctx, batch, maxSharedUserSize)]
 			for _, load := range answered {
-				hasMiss = hasMiss || load.principal == nil
-				close(load.done)
+				if load.answer.GetIsOmitted() || len(load.answer.GetUser().GetInlinePolicies()) > 0 {
+					l.queuePolicyLoad(load)
+				} else {
+					hasMiss = hasMiss || load.answer.GetKey() == nil
+					l.finishLoad(load)
+				}
 			}
 			batch = batch[len(answered):]
 		}
@@ -96,27 +119,84 @@ func (l *principalLoader) runLoads(ctx context.Context) {
 	}
 }
 
-// callController sets the results of the leading loads, and returns their number, which is at least 1.
-func (l *principalLoader) callController(ctx context.Context, batch []*principalLoad) int {
+func (l *principalLoader) queuePolicyLoad(load *principalLoad) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.policyQueue.PushItem(admission.Label{Tenant: admission.GetTenant(load.answer.Account.GetId()), Class: admission.ClassInteractive}, load)
+	wakeup.NotifyWaiter(l.policyRequested)
+}
+
+// takePolicyLoad returns nil if no load waits.
+func (l *principalLoader) takePolicyLoad() *principalLoad {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.policyQueue.IsEmpty() {
+		return nil
+	}
+	wakeup.NotifyWaiter(l.policyRequested)
+	return l.policyQueue.PopItem()
+}
+
+func (l *principalLoader) runPolicyLoads(ctx context.Context) {
+	for {
+		select {
+		case <-l.policyRequested:
+		case <-ctx.Done():
+			return
+		}
+		load := l.takePolicyLoad()
+		if load == nil {
+			continue
+		}
+		// The cache is valid for the waiters, who have seen a usable snapshot.
+		if load.principal, load.isCached = l.member.principals.GetValue(load.name); load.isCached {
+			load.answer = nil
+		} else if time.Since(load.answeredAt) > refreshTimeout {
+			// No waiter is left. This bounds the queue.
+			load.answer, load.err = nil, newUnconfirmedError(context.DeadlineExceeded)
+		} else if load.answer.IsOmitted {
+			l.callController(ctx, []*principalLoad{load}, 0)
+		}
+		l.finishLoad(load)
+	}
+}
+
+// finishLoad caches the principal even if its waiters have left, so that their retries find it.
+func (l *principalLoader) finishLoad(load *principalLoad) {
+	defer close(load.done)
+	if load.answer.GetKey() == nil {
+		return
+	}
+	load.principal, load.err = authorization.NewPrincipal(load.answer, &l.policies)
+	if load.isCached = load.err == nil && load.isCoveredBy(l.member.latest.Load()); load.isCached {
+		l.member.principals.PutEntry(load.name, load.principal.MakeCacheEntry(load.stamp))
+	}
+}
+
+// isCoveredBy reports whether the principal may be used. A key must not meet a cached bucket policy that was replaced before the key was read.
+func (load *principalLoad) isCoveredBy(s *snapshot) bool {
+	return s.config.GetVersion() >= load.configVersion
+}
+
+// callController sets the answer or the error of the leading loads, and returns their number, which is at least 1.
+func (l *principalLoader) callController(ctx context.Context, batch []*principalLoad, maxUserSize uint32) int {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	request, stamp := &pb.PrincipalNames{}, l.tracker.TakeStamp()
+	request, stamp := &pb.PrincipalNames{MaxUserSize: maxUserSize}, l.member.tracker.TakeStamp()
 	for _, load := range batch {
 		request.Names = append(request.Names, &pb.PrincipalName{KeyId: load.name.keyID, AccountId: load.name.accountID})
 	}
-	response, err := l.controller.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_LoadPrincipals{LoadPrincipals: request}})
+	response, err := l.member.options.Metadata.CallController(ctx, &pb.ControlRequest{Operation: &pb.ControlRequest_LoadPrincipals{LoadPrincipals: request}})
 	answers := response.GetPrincipals().GetPrincipals()
 	if err != nil || len(answers) == 0 || len(answers) > len(batch) {
 		for _, load := range batch {
-			load.err = newUnconfirmedError(err)
+			load.answer, load.err = nil, newUnconfirmedError(err)
 		}
 		return len(batch)
 	}
 	for index, answer := range answers {
 		load := batch[index]
-		if load.stamp, load.configVersion = stamp, response.Principals.ConfigVersion; answer.Key != nil {
-			load.principal, load.err = authorization.NewPrincipal(answer)
-		}
+		load.answer, load.answeredAt, load.stamp, load.configVersion = answer, time.Now(), stamp, response.Principals.ConfigVersion
 	}
 	return len(answers)
 }
@@ -176,11 +256,10 @@ func (m *Member) loadPrincipal(ctx context.Context, name principalName, calledAt
 	case <-ctx.Done():
 		return nil, newUnconfirmedError(ctx.Err())
 	}
-	if load.principal == nil || load.err != nil {
-		return nil, load.err
+	if load.principal == nil || load.isCached {
+		return load.principal, load.err
 	}
-	// A key must not meet a cached bucket policy that was replaced before the key was read.
-	if _, err = m.waitForUsableSnapshot(ctx, calledAt, func(s *snapshot) bool { return s.config.Version >= load.configVersion }); err != nil {
+	if _, err = m.waitForUsableSnapshot(ctx, calledAt, load.isCoveredBy); err != nil {
 		return nil, err
 	}
 	m.principals.PutEntry(load.name, load.principal.MakeCacheEntry(load.stamp))

@@ -1966,8 +1966,11 @@ func (x *PrincipalName) GetAccountId() string {
 }
 
 type PrincipalNames struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []*PrincipalName       `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []*PrincipalName       `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Unless it is 0, a principal whose user and policies have more bytes is answered with is_omitted. A controller of cluster
+	// version 5 ignores it.
+	MaxUserSize   uint32 `protobuf:"varint,810,opt,name=max_user_size,json=maxUserSize,proto3" json:"max_user_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2009,6 +2012,13 @@ func (x *PrincipalNames) GetNames() []*PrincipalName {
 	return nil
 }
 
+func (x *PrincipalNames) GetMaxUserSize() uint32 {
+	if x != nil {
+		return x.MaxUserSize
+	}
+	return 0
+}
+
 // Principal holds everything that authorizes one key, apart from bucket policies. It is empty if the key or account does not exist.
 type Principal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2016,7 +2026,9 @@ type Principal struct {
 	// With id and settings only.
 	Account *Account `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// Its inline_policies also have the default version of each attached policy of the account.
-	User          *User `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	User *User `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// The principal exceeds PrincipalNames.max_user_size, and has only the ID of its account.
+	IsOmitted     bool `protobuf:"varint,810,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,6 +2082,13 @@ func (x *Principal) GetUser() *User {
 		return x.User
 	}
 	return nil
+}
+
+func (x *Principal) GetIsOmitted() bool {
+	if x != nil {
+		return x.IsOmitted
+	}
+	return false
 }
 
 // Principals answers the leading names of a request, and at least one.
@@ -2470,13 +2489,16 @@ const file_access_proto_rawDesc = "" +
 	"\rPrincipalName\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1d\n" +
 	"\n" +
-	"account_id\x18\x02 \x01(\tR\taccountId\"A\n" +
+	"account_id\x18\x02 \x01(\tR\taccountId\"f\n" +
 	"\x0ePrincipalNames\x12/\n" +
-	"\x05names\x18\x01 \x03(\v2\x19.rangestore.PrincipalNameR\x05names\"\x89\x01\n" +
+	"\x05names\x18\x01 \x03(\v2\x19.rangestore.PrincipalNameR\x05names\x12#\n" +
+	"\rmax_user_size\x18\xaa\x06 \x01(\rR\vmaxUserSize\"\xa9\x01\n" +
 	"\tPrincipal\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.rangestore.AccessKeyR\x03key\x12-\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.rangestore.AccountR\aaccount\x12$\n" +
-	"\x04user\x18\x03 \x01(\v2\x10.rangestore.UserR\x04user\"j\n" +
+	"\x04user\x18\x03 \x01(\v2\x10.rangestore.UserR\x04user\x12\x1e\n" +
+	"\n" +
+	"is_omitted\x18\xaa\x06 \x01(\bR\tisOmitted\"j\n" +
 	"\n" +
 	"Principals\x125\n" +
 	"\n" +

@@ -748,6 +748,7 @@ func (m *PrincipalNames) CloneVT() *PrincipalNames {
 		return (*PrincipalNames)(nil)
 	}
 	r := new(PrincipalNames)
+	r.MaxUserSize = m.MaxUserSize
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*PrincipalName, len(rhs))
 		for k, v := range rhs {
@@ -774,6 +775,7 @@ func (m *Principal) CloneVT() *Principal {
 	r.Key = m.Key.CloneVT()
 	r.Account = m.Account.CloneVT()
 	r.User = m.User.CloneVT()
+	r.IsOmitted = m.IsOmitted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2157,6 +2159,9 @@ func (this *PrincipalNames) EqualVT(that *PrincipalNames) bool {
 			}
 		}
 	}
+	if this.MaxUserSize != that.MaxUserSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2180,6 +2185,9 @@ func (this *Principal) EqualVT(that *Principal) bool {
 		return false
 	}
 	if !this.User.EqualVT(that.User) {
+		return false
+	}
+	if this.IsOmitted != that.IsOmitted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4132,6 +4140,13 @@ func (m *PrincipalNames) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxUserSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxUserSize))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Names) > 0 {
 		for iNdEx := len(m.Names) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Names[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4176,6 +4191,18 @@ func (m *Principal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOmitted {
+		i--
+		if m.IsOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.User != nil {
 		size, err := m.User.MarshalToSizedBufferVT(dAtA[:i])
@@ -5217,6 +5244,9 @@ func (m *PrincipalNames) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MaxUserSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxUserSize))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5238,6 +5268,9 @@ func (m *Principal) SizeVT() (n int) {
 	if m.User != nil {
 		l = m.User.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOmitted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9697,6 +9730,25 @@ func (m *PrincipalNames) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxUserSize", wireType)
+			}
+			m.MaxUserSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxUserSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9856,6 +9908,26 @@ func (m *Principal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 )
@@ -37,6 +38,8 @@ var actionNames = slices.Concat(
 		ListServiceSpecificCredentials ListGroups ListRoles ListOpenIDConnectProviders DeleteLoginProfile`),
 	prefixNames("sts:", "GetCallerIdentity AssumeRole GetSessionToken"),
 )
+
+var lowerActionNames = bytes.Fields([]byte(strings.ToLower(strings.Join(actionNames, " "))))
 
 func prefixNames(prefix, names string) (prefixed []string) {
 	for name := range strings.FieldsSeq(names) {
@@ -76,7 +79,7 @@ func (s *actionSet) hasAction(action Action) bool { return s[action/64]&(1<<(act
 func (s *actionSet) addMatches(text, servicePrefix string) (hasMatch bool) {
 	compiled := compilePattern(strings.ToLower(text))
 	for index, name := range actionNames {
-		if strings.HasPrefix(name, servicePrefix) && compiled.matchesText([]byte(strings.ToLower(name))) {
+		if strings.HasPrefix(name, servicePrefix) && compiled.matchesText(lowerActionNames[index]) {
 			s[index/64] |= 1 << (index % 64)
 			hasMatch = true
 		}

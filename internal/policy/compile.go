@@ -86,6 +86,7 @@ func (c *compiler) compileDocument(document []byte) (*Policy, error) {
 	if c.searchCost > maxSearchCost {
 		return nil, fmt.Errorf("the patterns have %d bytes in parts that follow a * and contain a ?; the limit is %d", c.searchCost, maxSearchCost)
 	}
+	compiled.measureStatements(len(document))
 	return compiled, nil
 }
 

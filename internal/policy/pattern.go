@@ -5,7 +5,7 @@ import (
 	"unicode/utf8"
 )
 
-// pattern is a text in which * stands for any characters, and ? for one. It is split at each *.
+// pattern is a text in which * stands for any characters, and ? for one. It is split at each run of *.
 type pattern []segment
 
 type segment struct {
@@ -16,6 +16,9 @@ type segment struct {
 
 func compilePattern(text string) (compiled pattern) {
 	for piece := range bytes.SplitSeq([]byte(text), []byte("*")) {
+		if len(compiled) > 1 && len(compiled[len(compiled)-1].text) == 0 {
+			compiled = compiled[:len(compiled)-1]
+		}
 		compiled = append(compiled, segment{piece, bytes.IndexByte(piece, '?') >= 0})
 	}
 	return compiled

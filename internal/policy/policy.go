@@ -31,7 +31,11 @@ type Request struct {
 }
 
 // Policy is a compiled document. It is immutable, and nil stands for a policy without statements.
-type Policy struct{ statements []statement }
+type Policy struct {
+	statements []statement
+	size       int
+	cost       Cost
+}
 
 type statement struct {
 	effect    Effect

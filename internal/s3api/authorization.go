@@ -81,8 +81,27 @@ func (c *call) evaluateRequest(request *authorization.Request, isRequired bool) 
 		if principal.User != nil || principal.Session != nil || access.bucket.HasPolicy() {
 			c.setConditions()
 		}
-		if decision := authorization.EvaluateRequest(principal, access.bucket, request); decision.IsAllowed() || access.isLoaded || !isRequired {
+		var decision authorization.Decision
+		if !authorization.IsCostly(principal, access.bucket, len(request.Bucket)+len(request.Key), request.Conditions) {
+			decision = authorization.EvaluateRequest(principal, access.bucket, request)
+		} else if decision, err = c.evaluateCostlyRequest(access.bucket, request, isRequired); err != nil {
+			return decision, nil, err
+		}
+		if decision.IsAllowed() || access.isLoaded || !isRequired {
 			return decision, access.bucket, nil
+		}
+	}
+}
+
+// evaluateCostlyRequest keeps waiting for an optional permission, whose caller would take SlowDown for a denial.
+func (c *call) evaluateCostlyRequest(bucket *authorization.Bucket, request *authorization.Request, isRequired bool) (authorization.Decision, error) {
+	principal := c.identity.Principal
+	for {
+		decision, err := c.server.evaluations.RunEvaluation(c.Context, principal, func() authorization.Decision {
+			return authorization.EvaluateRequest(principal, bucket, request)
+		})
+		if isRequired || !errors.Is(err, object.SlowDown) {
+			return decision, err
 		}
 	}
 }

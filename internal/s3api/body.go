@@ -17,9 +17,8 @@ import (
 
 const (
 	maxDocumentSize = 4 << 20
-	// At most maxLargeDocumentCount requests with a body above smallDocumentSize are parsed and executed at a time.
-	smallDocumentSize     = 64 << 10
-	maxLargeDocumentCount = 64
+	// A body above smallDocumentSize is received like an upload.
+	smallDocumentSize = 64 << 10
 	// minDeferredSize is the size from which an upload costs much more than a check of its target.
 	minDeferredSize = 1 << 20
 )
@@ -143,7 +142,7 @@ func (c *call) readBoundedBody(body gateway.Body) ([]byte, error) {
 	return c.readLargeDocument(io.MultiReader(bytes.NewReader(buffer.Bytes()), body.Reader), body.Size)
 }
 
-// readLargeDocument receives the body like an upload, and takes a slot only when it is complete.
+// readLargeDocument receives the body like an upload, and charges its memory only when it is complete.
 func (c *call) readLargeDocument(reader io.Reader, size int64) (content []byte, err error) {
 	if size == gateway.UnknownSize {
 		size = maxDocumentSize
@@ -152,20 +151,13 @@ func (c *call) readLargeDocument(reader io.Reader, size int64) (content []byte, 
 		if len(received) > maxDocumentSize {
 			return newDocumentSizeError()
 		}
-		if err := c.server.largeDocumentSlots.Acquire(c.Context); err != nil {
+		if err := c.waitForDocumentMemory(estimateParsedSize(received)); err != nil {
 			return err
 		}
-		c.holdsLargeDocumentSlot, content = true, bytes.Clone(received)
+		content = bytes.Clone(received)
 		return nil
 	})
 	return content, err
-}
-
-func (c *call) releaseDocumentSlot() {
-	if c.holdsLargeDocumentSlot {
-		c.server.largeDocumentSlots.Release(1)
-		c.holdsLargeDocumentSlot = false
-	}
 }
 
 func newDocumentSizeError() error {

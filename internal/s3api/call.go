@@ -61,9 +61,9 @@ type call struct {
 	minCommandVersion clusterversion.Version
 	arrivedAt         time.Time
 	// auditDetails, if set, holds further key-value pairs, and causes an audit record.
-	auditDetails                         []any
-	document                             xmlWriter
-	hasResponded, holdsLargeDocumentSlot bool
+	auditDetails []any
+	document     xmlWriter
+	hasResponded bool
 	// chargedSize is the call's part of Server.documentMemory.
 	chargedSize int64
 	// hasStartedDocument means that keepAlive has sent status 200 and the XML declaration.
@@ -82,7 +82,6 @@ func (c *call) startCall(server *Server, response httpserver.ResponseWriter, req
 }
 
 func (c *call) releaseCall() {
-	c.releaseDocumentSlot()
 	c.releaseDocumentMemory()
 	c.document.releaseBuffer()
 	server := c.server
@@ -184,7 +183,6 @@ func (c *call) addOptionalHeader(name, value string) {
 }
 
 func (c *call) sendHeader(status int, contentLength int64) {
-	c.releaseDocumentSlot()
 	c.addReplicaHeaders(status)
 	c.hasResponded, c.status = true, status
 	c.writeHeader(status, contentLength)

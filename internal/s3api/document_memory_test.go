@@ -58,7 +58,8 @@ func TestTenantBeyondItsShareSendsNoFurtherDocument(t *testing.T) {
 func TestDeleteObjectsIsRefusedIfOnlyItsBodyFitsTheShare(t *testing.T) {
 	server, owner := startServer(t, Options{}), admission.MakeOwner("other", "other")
 	body := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat("k", 1000)+"</Key></Object>", maxDeleteCount) + "</Delete>"
-	server.documentMemory.AddSize(owner, int64(documentMemorySize-2*len(body)))
+	// A large body may take half of what is free.
+	server.documentMemory.AddSize(owner, documentMemorySize-2*estimateParsedSize([]byte(body))-int64(len(body)))
 	require.Equal(t, "MalformedXML", server.sendRequest("root", "POST /bucket?delete", strings.NewReader(body[:len(body)-1])).Code)
 	require.Equal(t, "SlowDown", server.sendRequest("root", "POST /bucket?delete", strings.NewReader(body)).Code)
 }

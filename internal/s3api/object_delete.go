@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/object"
@@ -16,6 +18,8 @@ const (
 	minDeleteItemSize = len("<Object><Key>k</Key></Object>")
 	// maxETagTextSize keeps the command of an item as small as the limit on headers keeps that of DeleteObject.
 	maxETagTextSize = 1 << 10
+	// A batch without a result for deletionStallTimeout, as in an unavailable range, lets another one run.
+	deletionStallTimeout = time.Second
 )
 
 func (c *call) deleteObject() error {
@@ -67,7 +71,11 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	if err != nil {
 		return nil, nil, false, err
 	}
+	release = sync.OnceFunc(release)
 	defer release()
+	stallTimer := time.AfterFunc(deletionStallTimeout, release)
+	defer stallTimer.Stop()
+	reportProgress := func() { stallTimer.Reset(deletionStallTimeout) }
 	root, err := parseXML(content, "Delete")
 	if err == nil {
 		// The MinIO client for JavaScript writes an absent version ID as an empty element.
@@ -77,11 +85,15 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 		return nil, nil, false, err
 	}
 	// Unread responses may have filled the share during the waits. The result of an item has its key up to twice.
-	if err := c.chargeDocumentMemory(int64(2 * len(content))); err != nil {
+	if err := c.chargeDocumentMemory(int64(2*len(content) + gateway.GetDeletionWorkerSize(len(items)))); err != nil {
 		return nil, nil, false, err
 	}
 	for index := range items {
+		if err := c.Context.Err(); err != nil {
+			return nil, nil, false, object.NewError(object.ServiceUnavailable, "The request ended before its keys were authorized: %v.", err)
+		}
 		item := &items[index]
+		item.ReportProgress = reportProgress
 		item.BypassGovernance, item.KeepsNullVersion = c.bypassesGovernance, !c.useOptionalPermission(deleteVersionPermission, item.Key)
 		if item.Refusal = cmp.Or(item.Refusal, checkKeySize(item.Key)); item.Refusal == nil {
 			item.Refusal = c.authorizeDeletion(item.Key, item.VersionID)

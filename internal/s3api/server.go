@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -99,8 +100,7 @@ type Server struct {
 	domains                           []string
 	logger, auditLogger, accessLogger *slog.Logger
 	refusals                          auditlog.RefusalLimiter
-	// largeDocumentSlots bounds the memory of the received XML bodies above smallDocumentSize. No wait for a client holds one.
-	largeDocumentSlots *admission.Semaphore
+	evaluations                       *authorization.EvaluationGate
 	// documentMemory counts the bodies and responses above maxUnchargedSize.
 	documentMemory   admission.Usage
 	admissionMetrics *admission.Metrics
@@ -115,7 +115,7 @@ func NewServer(options Options) (*Server, error) {
 		gateway: options.Gateway, peers: options.Peers, limiter: options.Limiter,
 		cluster: options.Cluster, authenticator: auth.NewAuthenticator(options.Cluster, options.GetKey), scheme: "http", startedAt: time.Now(),
 		logger: options.Logger, auditLogger: options.AuditLogger, accessLogger: options.AccessLogger, admissionMetrics: options.Admission,
-		largeDocumentSlots: admission.NewSemaphore(admission.CauseDocumentMemory, maxLargeDocumentCount, options.Admission),
+		evaluations: authorization.NewEvaluationGate(runtime.GOMAXPROCS(0), options.Admission),
 	}
 	if s.auditLogger == nil {
 		s.auditLogger = s.logger

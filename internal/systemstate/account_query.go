@@ -1,6 +1,7 @@
 package systemstate
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -100,7 +101,8 @@ func newInconsistencyError(kind, name string) error {
 }
 
 // ReadPrincipal returns the key with its sealed secret, or an empty result if the key, its account or one of its policies does not exist.
-func ReadPrincipal(view statemachine.View, name *pb.PrincipalName) (*pb.Principal, error) {
+// maxUserSize is pb.PrincipalNames.MaxUserSize.
+func ReadPrincipal(view statemachine.View, name *pb.PrincipalName, maxUserSize int) (*pb.Principal, error) {
 	key, err := readRecord[pb.AccessKey](view, makeRecordKey(kindAccessKey, name.KeyId))
 	if key == nil || name.AccountId != "" && !key.IsProvider {
 		return &pb.Principal{}, err
@@ -119,29 +121,51 @@ func ReadPrincipal(view statemachine.View, name *pb.PrincipalName) (*pb.Principa
 	if key.UserName == "" {
 		return principal, nil
 	}
-	if principal.User, err = readRecord[pb.User](view, makeAccountKey(kindUser, accountID, key.UserName)); principal.User.GetId() != key.UserId {
-		return &pb.Principal{}, err
-	}
-	if isComplete, err := addAttachedDocuments(view, accountID, principal.User); !isComplete {
-		return &pb.Principal{}, err
+	reader := &userReader{view: view, remainingSize: cmp.Or(maxUserSize, math.MaxInt)}
+	principal.User = &pb.User{}
+	reader.readRecord(makeAccountKey(kindUser, accountID, key.UserName), principal.User)
+	isComplete := principal.User.Name != "" && principal.User.Id == key.UserId && reader.addAttachedDocuments(accountID, principal.User)
+	switch {
+	case reader.remainingSize < 0:
+		return &pb.Principal{Account: &pb.Account{Id: accountID}, IsOmitted: true}, reader.err
+	case !isComplete || reader.err != nil:
+		return &pb.Principal{}, reader.err
 	}
 	return principal, nil
 }
 
+// userReader decodes records until they exceed remainingSize.
+type userReader struct {
+	view          statemachine.View
+	remainingSize int
+	err           error
+}
+
+// readRecord leaves record empty if the key has none, or remainingSize is used up.
+func (r *userReader) readRecord(key []byte, record message) {
+	r.err = errors.Join(r.err, visitViewRecord(r.view, key, func(_, value []byte) error {
+		if r.remainingSize -= len(value); r.remainingSize < 0 {
+			return nil
+		}
+		return record.UnmarshalVT(value)
+	}))
+}
+
 // addAttachedDocuments finds a policy missing only after an inconsistent import by an earlier release. That policy may have had a Deny.
-func addAttachedDocuments(view statemachine.View, accountID string, user *pb.User) (isComplete bool, _ error) {
+func (r *userReader) addAttachedDocuments(accountID string, user *pb.User) (isComplete bool) {
 	for _, attachment := range user.Attachments {
 		if attachment.IsBuiltin {
 			continue
 		}
-		managed, err := readRecord[pb.ManagedPolicy](view, makeAccountKey(kindManagedPolicy, accountID, attachment.Name))
-		index := slices.IndexFunc(managed.GetVersions(), func(version *pb.PolicyDocument) bool { return version.Name == managed.DefaultVersionId })
+		managed := &pb.ManagedPolicy{}
+		r.readRecord(makeAccountKey(kindManagedPolicy, accountID, attachment.Name), managed)
+		index := slices.IndexFunc(managed.Versions, func(version *pb.PolicyDocument) bool { return version.Name == managed.DefaultVersionId })
 		if index < 0 {
-			return false, err
+			return false
 		}
 		user.InlinePolicies = append(user.InlinePolicies, managed.Versions[index])
 	}
-	return true, nil
+	return true
 }
 
 // ListOutdatedBuckets returns the names of the account's buckets that may lack its limits.

@@ -2,13 +2,22 @@
 
 **Found by** an independent tester.
 
-## A range without a quorum makes other large completions fail
+## A range without a quorum made other large completions fail
 
-**Symptom.** While 64 completions or DeleteObjects with bodies above 64 KiB (about 750 parts) wait for that range, every such request at the same gateway gets `503 SlowDown`, whatever its tenant.
+**Symptom.** While 64 completions or DeleteObjects with bodies above 64 KiB (about 750 parts) waited for that range, every such request at the same gateway got `503 SlowDown`, whatever its tenant.
 
-**Cause.** A gateway has 64 slots for large bodies, without a share per tenant. A request keeps its slot while it waits for its range.
+**Cause.** A gateway had 64 slots for large bodies, without a share per tenant. A request kept its slot while it waited for its range.
+The pool of 16 running DeleteObjects had the same flaw.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueUnavailableRangeBlocksOtherLargeCompletions`.
+**Fix.** The slots are gone. A large body counts, with its parsed form, in its tenant's share of the memory for documents. A DeleteObjects
+that has had no result for a second lets another one run, and its goroutines count in that share too.
+
+**Cost.** One tenant runs about 18 completions of 10,000 parts at a time at a gateway, or 200 of 780. Others wait up to 3 s.
+
+**Rejected.** Releasing the slot after the parse would refuse a healthy burst at once. Releasing it after a timeout would charge memory
+that can no longer be refused, beyond the tenant's share.
+
+**Tests.** `TestUnavailableRangeBlocksNoOtherLargeCompletions`, `TestUnavailableRangeBlocksNoOtherDeleteObjects`, `TestLargeBodiesFillOnlyTheirTenantsShare`.
 
 ## Unavailable buckets suspended an account's quota
 

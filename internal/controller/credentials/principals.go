@@ -10,8 +10,8 @@ import (
 const maxPrincipalsSize = 1 << 20
 
 // LoadPrincipals reads the leading names linearizably.
-func (m *KeyManager) LoadPrincipals(names []*pb.PrincipalName) (*pb.Principals, error) {
-	result := &pb.Principals{}
+func (m *KeyManager) LoadPrincipals(request *pb.PrincipalNames) (*pb.Principals, error) {
+	result, names := &pb.Principals{}, request.GetNames()
 	if err := m.term.ReadView(func(view statemachine.View) error {
 		state, err := systemstate.ReadState(view)
 		if err != nil {
@@ -19,7 +19,7 @@ func (m *KeyManager) LoadPrincipals(names []*pb.PrincipalName) (*pb.Principals, 
 		}
 		result.ConfigVersion = state.ConfigVersion
 		for size := 0; len(result.Principals) < len(names) && size < maxPrincipalsSize; {
-			principal, err := systemstate.ReadPrincipal(view, names[len(result.Principals)])
+			principal, err := systemstate.ReadPrincipal(view, names[len(result.Principals)], int(request.MaxUserSize))
 			if err != nil {
 				return err
 			}

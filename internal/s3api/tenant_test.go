@@ -25,7 +25,6 @@ import (
 	"github.com/rangestore/rangestore/internal/gateway"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -72,19 +71,22 @@ func (m *objectMetadata) Query(ctx context.Context, key keys.RangeKey, query *pb
 	return result, object.DecodeError(result.Error)
 }
 
-// readyCluster adds the key "user", whose policy allows only reads.
+// readyCluster adds the key "user", whose policy allows only reads, and the key "costly", whose policy is costly to evaluate.
 type readyCluster struct{ testCluster }
 
 func (readyCluster) IsReady() bool { return true }
 
 func (c readyCluster) GetPrincipal(ctx context.Context, id, accountID string) (*authorization.Principal, error) {
-	if id != "user" {
+	document := authorization.GetBuiltinDocument("AmazonS3ReadOnlyAccess")
+	if id == "costly" {
+		document = []byte(`{"Statement": {"Effect": "Deny", "Action": "s3:*", "Resource": "arn:aws:s3:::*` + strings.Repeat("?", 500) + `x*"}}`)
+	} else if id != "user" {
 		return c.testCluster.GetPrincipal(ctx, id, accountID)
 	}
 	return authorization.NewPrincipal(&pb.Principal{
 		Key: &pb.AccessKey{Id: id, Secret: testSecret, AccountId: bucketAccountID}, Account: &pb.Account{Id: bucketAccountID},
-		User: &pb.User{InlinePolicies: []*pb.PolicyDocument{{Content: authorization.GetBuiltinDocument("AmazonS3ReadOnlyAccess")}}},
-	})
+		User: &pb.User{InlinePolicies: []*pb.PolicyDocument{{Content: document}}},
+	}, &authorization.PolicyCache{})
 }
 
 type emptyVolumes struct{ gateway.Volumes }
@@ -148,7 +150,7 @@ func makeDeleteDocument(objectKeys ...string) string {
 }
 
 // The upload has no parts, so a completion that reaches its range gets InvalidPart.
-func TestKnownIssueUnavailableRangeBlocksOtherLargeCompletions(t *testing.T) {
+func TestUnavailableRangeBlocksNoOtherLargeCompletions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, document := newLocalServer(t, Options{}), "<CompleteMultipartUpload>"
 		for number := range 1000 {
@@ -168,22 +170,82 @@ func TestKnownIssueUnavailableRangeBlocksOtherLargeCompletions(t *testing.T) {
 		completeUpload := func(key string) *localResponse {
 			return serveLocalRequest(ctx, t, server, "root", "POST /bucket/"+key+"?uploadId="+upload.ID, document)
 		}
-		for range maxLargeDocumentCount {
+		for range 100 {
 			require.Contains(t, completeUpload("key").body.String(), "InvalidPart")
 			requests.Go(func() { completeUpload(unavailableKey) })
 			synctest.Wait()
 		}
-		knownissue.RequireSymptom(t, strings.Contains(completeUpload("key").body.String(), "SlowDown"),
-			"64 large completions that wait for a range make those of other ranges fail")
+		require.Contains(t, completeUpload("key").body.String(), "InvalidPart")
 	})
 }
 
-func TestKnownIssueDeleteObjectsEvaluatesPoliciesAfterADisconnect(t *testing.T) {
+func TestLargeBodiesFillOnlyTheirTenantsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 4 << 20
+		server := new(Server)
+		makeCall := func(tenant string) *call {
+			return makeCallWithResponse(t, server, http.MethodGet, tenant, 2*maxUnchargedSize)
+		}
+		first := makeCall("stalled")
+		for c := first; c.waitForDocumentMemory(size) == nil; c = makeCall("stalled") {
+			require.Less(t, server.documentMemory.GetSize(), int64(documentMemorySize))
+		}
+		require.NoError(t, makeCall("stalled").chargeResponse())
+		time.AfterFunc(time.Second, first.releaseDocumentMemory)
+		require.NoError(t, makeCall("stalled").waitForDocumentMemory(size))
+		require.NoError(t, makeCall("other").waitForDocumentMemory(size))
+	})
+}
+
+func TestUnavailableRangeBlocksNoOtherDeleteObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newLocalServer(t, Options{})
+		ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer cancel()
+		deleteKeys := func(key string) *localResponse {
+			return serveLocalRequest(ctx, t, server, "root", "POST /bucket?delete", makeDeleteDocument(slices.Repeat([]string{key}, 128)...))
+		}
+		for range 20 {
+			requests.Go(func() { deleteKeys(unavailableKey) })
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		require.Equal(t, http.StatusOK, deleteKeys("key").status)
+		require.LessOrEqual(t, time.Since(startedAt), 2*deletionStallTimeout)
+	})
+}
+
+func TestDeleteObjectsEvaluatesNoPoliciesAfterADisconnect(t *testing.T) {
+	t.Parallel()
 	server := newLocalServer(t, Options{})
 	document := makeDeleteDocument(slices.Repeat([]string{"key"}, maxDeleteCount)...)
 	ctx, cancel := context.WithCancel(t.Context())
+	require.Equal(t, maxDeleteCount, strings.Count(serveLocalRequest(ctx, t, server, "user", "POST /bucket?delete", document).body.String(), "AccessDenied"))
 	cancel()
-	response := serveLocalRequest(ctx, t, server, "user", "POST /bucket?delete", document)
-	knownissue.RequireSymptom(t, strings.Count(response.body.String(), "<Code>AccessDenied</Code>") == maxDeleteCount,
-		"DeleteObjects evaluates the policies for each key after its client has disconnected")
+	require.NotContains(t, serveLocalRequest(ctx, t, server, "user", "POST /bucket?delete", document).body.String(), "AccessDenied")
+}
+
+func TestOnlyCostlyEvaluationsWaitForTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newLocalServer(t, Options{})
+		server.evaluations = authorization.NewEvaluationGate(1, nil)
+		go func() {
+			_, err := server.evaluations.RunEvaluation(t.Context(), &authorization.Principal{Key: &pb.AccessKey{}}, func() authorization.Decision {
+				time.Sleep(time.Second)
+				return authorization.Allowed
+			})
+			assert.NoError(t, err)
+		}()
+		synctest.Wait()
+		measureDenial := func(accessKeyID string) time.Duration {
+			startedAt := time.Now()
+			response := serveLocalRequest(t.Context(), t, server, accessKeyID, "DELETE /bucket/"+strings.Repeat("k", 1000), "")
+			require.Equal(t, http.StatusForbidden, response.status)
+			return time.Since(startedAt)
+		}
+		require.Zero(t, measureDenial("user"))
+		require.Equal(t, time.Second, measureDenial("costly"))
+	})
 }
