@@ -14,7 +14,7 @@
 
 **Wrong guess.** Waiting alone seemed enough. The simulator showed the second cause: a volume joins the scan once one of its members is compared. A rack that returns during the scan has the same effect.
 
-**Cost.** A stalled comparison delays a scan by 30 s. A checkpoint takes about 20 bytes per scanned volume on each metadata node, and at most 5% of the scan's time to send.
+**Cost.** A stalled comparison delays a scan by 30 s, or by ten times that while other volumes keep arriving. A checkpoint takes about 20 bytes per scanned volume on each metadata node, and at most 5% of the scan's time to send.
 
 **Open.** A new controller repeats the second pass, and the comparisons before the scan. One scan is still needed, because only the part records can prove restarted members complete.
 

@@ -27,6 +27,8 @@ const (
 	scanWaitPerVolume = 100 * time.Microsecond
 	// minComparisonWait is the least time for which a scan waits for the next of the volumes with volumeRisk.awaitsComparison.
 	minComparisonWait = 30 * time.Second
+	// comparisonWaitFactor bounds the sum of those waits, which volumes that are queued for other reasons extend too.
+	comparisonWaitFactor = 10
 	// The delay before a volume is scanned again doubles up to maxRetryDelay, or to scanIdleFactor times a scan's duration.
 	minRescanDelay = time.Second
 	scanIdleFactor = 4
@@ -170,7 +172,8 @@ func (s *scheduler) startReferenceScan() {
 		return
 	}
 	// These volumes would need a second scan, which takes longer than their comparisons.
-	if !isFull && s.risks.comparisonWaitingCount > 0 && s.now < s.lastQueuedAt+max(maxWait, minComparisonWait) {
+	comparisonWait := max(maxWait, minComparisonWait)
+	if !isFull && s.risks.comparisonWaitingCount > 0 && s.now < min(s.lastQueuedAt+comparisonWait, s.firstQueuedAt+comparisonWaitFactor*comparisonWait) {
 		return
 	}
 	takeVolumes := func(need volumestate.ScanNeed, maxCount int) []*volume {

@@ -1,6 +1,7 @@
 package volumeplanner
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,5 +77,20 @@ func TestDeferredVolumeGetsNoVerdict(t *testing.T) {
 			require.False(s.t, request.IsUnreferenced, "volume %d is rebuilt empty", request.Target.VolumeId)
 		}
 		require.ErrorContains(s.t, s.planner.CheckRemoval("storage-0"), "lacks 1 referenced chunks")
+	})
+}
+
+func TestArrivingVolumesDoNotExtendTheWaitForAComparisonForever(t *testing.T) {
+	runSimulation(t, 6, 1, func(s *simulator) {
+		stalledID := s.addSealedVolume(1, 3, 4, 5)
+		for range 40 {
+			s.addSealedVolume(1, 0, 1, 2)
+		}
+		s.stallRepairs(func(request *pb.RepairMemberRequest) bool { return request.Target.VolumeId == stalledID })
+		var repairCount atomic.Int64
+		s.writeMember = func(uint64) { time.Sleep(time.Duration(min(repairCount.Add(1), 40)) * minComparisonWait / 2) }
+		s.startAfterPowerLoss()
+		advanceTime((comparisonWaitFactor + 1) * minComparisonWait)
+		s.changeNode(0, func(*simulatedNode) { require.Positive(s.t, s.scannedCount) })
 	})
 }
