@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/object"
@@ -202,8 +203,11 @@ func (q *queryCall) changeIdentities(change *pb.IdentityChange) error {
 // compileDocument returns the parameter with this name, if it is a valid policy.
 func (q *queryCall) compileDocument(parameter string) ([]byte, error) {
 	document := []byte(q.parameters[parameter])
-	if err := policy.CheckNewIdentityPolicy(document); err != nil {
-		return nil, object.NewError(MalformedPolicyDocument, "The policy is refused: %v.", err)
+	var refusal error
+	if err := q.Evaluations.RunWork(q.ctx, admission.GetOwner(q.ctx), func() { refusal = policy.CheckNewIdentityPolicy(document) }); err != nil {
+		return nil, err
+	} else if refusal != nil {
+		return nil, object.NewError(MalformedPolicyDocument, "The policy is refused: %v.", refusal)
 	}
 	return document, nil
 }

@@ -11,7 +11,7 @@ import (
 // minCostlyStepCount is about 0.1 ms. Usual policies need a hundredth of it.
 const minCostlyStepCount = 100_000
 
-// EvaluationGate lets costly evaluations use only some of the cores, in the fair order of tenants. A nil gate admits all.
+// EvaluationGate lets costly evaluations and compilations of rules use only some of the cores, in the fair order of tenants. A nil gate admits all.
 type EvaluationGate struct{ slots *admission.Semaphore }
 
 // NewEvaluationGate returns the gate of a gateway with coreCount cores. metrics may be nil.
@@ -31,13 +31,21 @@ func IsCostly(p *Principal, bucket *Bucket, nameSize int, conditions *policy.Con
 	return cost.CountSteps(nameSize) >= minCostlyStepCount
 }
 
-// RunEvaluation calls evaluate in the turn of the tenant of p. It fails with object.SlowDown, or if ctx ends.
+// RunEvaluation is RunWork for the tenant of p.
 func (g *EvaluationGate) RunEvaluation(ctx context.Context, p *Principal, evaluate func() Decision) (Decision, error) {
+	decision := DeniedWithoutAllow
+	err := g.RunWork(ctx, admission.MakeOwner(cmp.Or(p.GetAccountID(), p.Key.Id), p.Key.Id), func() { decision = evaluate() })
+	return decision, err
+}
+
+// RunWork calls work, which must not wait, in the turn of owner. It fails with object.SlowDown, or if ctx ends.
+func (g *EvaluationGate) RunWork(ctx context.Context, owner admission.Owner, work func()) error {
 	if g != nil {
-		if err := g.slots.AcquireForOwner(ctx, admission.MakeOwner(cmp.Or(p.GetAccountID(), p.Key.Id), p.Key.Id), 1); err != nil {
-			return DeniedWithoutAllow, err
+		if err := g.slots.AcquireForOwner(ctx, owner, 1); err != nil {
+			return err
 		}
 		defer g.slots.Release(1)
 	}
-	return evaluate(), nil
+	work()
+	return nil
 }

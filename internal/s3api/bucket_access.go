@@ -73,7 +73,13 @@ func (c *call) loadBucketAccess(name string) (*authorization.Bucket, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	bucket, err := authorization.NewBucket(record)
+	var bucket *authorization.Bucket
+	compileBucket := func() { bucket, err = authorization.NewBucket(record) }
+	if record.Access.GetPolicy() == nil {
+		compileBucket()
+	} else if err := c.server.evaluations.RunWork(ctx, admission.GetOwner(ctx), compileBucket); err != nil {
+		return nil, err
+	}
 	if err == nil {
 		c.server.buckets.PutEntry(record.Name, bucket.MakeCacheEntry(stamp))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -70,18 +71,28 @@ func (c *call) resolveBucketPolicy(document []byte) (*pb.BucketPolicy, error) {
 		return nil, err
 	}
 	stored := &pb.BucketPolicy{Document: document}
-	var lookupErr error
-	err = policy.CheckNewBucketPolicy(document, c.bucket, func(arn string) (string, error) {
-		if index := slices.IndexFunc(stored.UserIds, func(user *pb.Attribute) bool { return user.Name == arn }); index >= 0 {
-			return string(stored.UserIds[index].Value), nil
-		}
+	// The users are looked up outside the gate. If one is missing, a second check finds its statement.
+	var missing *pb.Attribute
+	checkPolicy := func() {
+		err = policy.CheckNewBucketPolicy(document, c.bucket, func(arn string) (string, error) {
+			if missing != nil && arn == missing.Name {
+				return "", fmt.Errorf("the Principal %.128q is not the ARN of a user of the bucket's account", arn)
+			}
+			if !slices.ContainsFunc(stored.UserIds, func(user *pb.Attribute) bool { return user.Name == arn }) {
+				stored.UserIds = append(stored.UserIds, &pb.Attribute{Name: arn})
+			}
+			return arn, nil
+		})
+	}
+	lookupErr := c.server.evaluations.RunWork(c.Context, admission.GetOwner(c.Context), checkPolicy)
+	for index := 0; index < len(stored.UserIds) && missing == nil && lookupErr == nil; index++ {
 		var user *pb.User
-		if user, lookupErr = c.findUser(bucket.AccountId, arn); user == nil {
-			return "", fmt.Errorf("the Principal %.128q is not the ARN of a user of the bucket's account", arn)
+		if user, lookupErr = c.findUser(bucket.AccountId, stored.UserIds[index].Name); user != nil {
+			stored.UserIds[index].Value = []byte(user.Id)
+		} else if missing = stored.UserIds[index]; lookupErr == nil {
+			lookupErr = c.server.evaluations.RunWork(c.Context, admission.GetOwner(c.Context), checkPolicy)
 		}
-		stored.UserIds = append(stored.UserIds, &pb.Attribute{Name: arn, Value: []byte(user.Id)})
-		return user.Id, nil
-	})
+	}
 	switch {
 	case lookupErr != nil:
 		return nil, lookupErr

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/httpserver"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
@@ -118,19 +119,42 @@ func findCorsPattern(patterns []string, text string) string {
 	return ""
 }
 
+// findCorsRule returns the first rule of bucket that allows the request, or nil, and its pattern that matches origin.
+func (c *call) findCorsRule(bucket *pb.Bucket, origin, method string, headerNames []string) (found *pb.CorsRule, pattern string, err error) {
+	// maxQuickComparisonCount is about 0.1 ms.
+	const maxQuickComparisonCount = 4096
+	rules, comparisonCount := bucket.Access.Cors.Rules, 0
+	for _, rule := range rules {
+		comparisonCount += len(rule.AllowedOrigins) + len(headerNames)*len(rule.AllowedHeaders)
+	}
+	searchRules := func() {
+		for _, rule := range rules {
+			if pattern = findCorsPattern(rule.AllowedOrigins, origin); pattern != "" && slices.Contains(rule.AllowedMethods, method) &&
+				!slices.ContainsFunc(headerNames, func(name string) bool { return findCorsPattern(rule.AllowedHeaders, name) == "" }) {
+				found = rule
+				return
+			}
+		}
+	}
+	if comparisonCount <= maxQuickComparisonCount {
+		searchRules()
+	} else {
+		// The request may be unsigned, so it must not use the share of the bucket's tenant.
+		err = c.server.evaluations.RunWork(c.Context, admission.MakeOwner(anonymousTenant, bucket.Name), searchRules)
+	}
+	return found, pattern, err
+}
+
 // addCorsHeaders adds the headers of the first rule that allows the request, and reports whether there is one.
 func (c *call) addCorsHeaders(origin, method string, headerNames []string) (isAllowed bool, _ error) {
 	access, err := c.getBucketAccess(c.bucket, false)
 	rules := access.bucket.GetRecord().GetAccess().GetCors().GetRules()
-	if len(rules) > 0 {
-		c.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	if len(rules) == 0 {
+		return false, err
 	}
-	for _, rule := range rules {
-		pattern := findCorsPattern(rule.AllowedOrigins, origin)
-		if pattern == "" || !slices.Contains(rule.AllowedMethods, method) ||
-			slices.ContainsFunc(headerNames, func(name string) bool { return findCorsPattern(rule.AllowedHeaders, name) == "" }) {
-			continue
-		}
+	c.response.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	rule, pattern, err := c.findCorsRule(access.bucket.Record, origin, method, headerNames)
+	if rule != nil {
 		if pattern == "*" {
 			origin = pattern
 		} else {

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/admission"
 	"github.com/rangestore/rangestore/internal/authorization"
 	"github.com/rangestore/rangestore/internal/clusterkey"
 	"github.com/rangestore/rangestore/internal/gateway"
@@ -231,21 +232,32 @@ func TestOnlyCostlyEvaluationsWaitForTheirTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newLocalServer(t, Options{})
 		server.evaluations = authorization.NewEvaluationGate(1, nil)
-		go func() {
-			_, err := server.evaluations.RunEvaluation(t.Context(), &authorization.Principal{Key: &pb.AccessKey{}}, func() authorization.Decision {
-				time.Sleep(time.Second)
-				return authorization.Allowed
+		// measureDenial sends a request while the only slot is taken for a second.
+		measureDenial := func(accessKeyID, requestLine, body string, headers ...string) time.Duration {
+			var holder sync.WaitGroup
+			defer holder.Wait()
+			holder.Go(func() {
+				assert.NoError(t, server.evaluations.RunWork(t.Context(), admission.Owner{}, func() { time.Sleep(time.Second) }))
 			})
-			assert.NoError(t, err)
-		}()
-		synctest.Wait()
-		measureDenial := func(accessKeyID string) time.Duration {
+			synctest.Wait()
 			startedAt := time.Now()
-			response := serveLocalRequest(t.Context(), t, server, accessKeyID, "DELETE /bucket/"+strings.Repeat("k", 1000), "")
-			require.Equal(t, http.StatusForbidden, response.status)
+			response := serveLocalRequest(t.Context(), t, server, accessKeyID, requestLine, body, headers...)
+			require.Equal(t, http.StatusForbidden, response.status, response.body.String())
 			return time.Since(startedAt)
 		}
-		require.Zero(t, measureDenial("user"))
-		require.Equal(t, time.Second, measureDenial("costly"))
+		deletion := "DELETE /bucket/" + strings.Repeat("k", 1000)
+		require.Zero(t, measureDenial("user", deletion, ""))
+		require.Equal(t, time.Second, measureDenial("costly", deletion, ""))
+		publicPolicy := `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}}`
+		require.Equal(t, time.Second, measureDenial("root", "PUT /bucket?policy", publicPolicy))
+
+		rule := &pb.CorsRule{AllowedOrigins: []string{"*"}, AllowedMethods: []string{"GET"}, AllowedHeaders: slices.Repeat([]string{"a"}, 1000)}
+		bucket, err := authorization.NewBucket(&pb.Bucket{Name: "shared", Access: &pb.BucketAccess{Cors: &pb.CorsRules{Rules: []*pb.CorsRule{rule}}}})
+		require.NoError(t, err)
+		server.buckets.PutEntry("shared", bucket.MakeCacheEntry(server.tracker.TakeStamp()))
+		for nameCount, expectedDuration := range map[int]time.Duration{1: 0, 100: time.Second} {
+			require.Equal(t, expectedDuration, measureDenial("root", "OPTIONS /shared", "", "origin: https://example.com",
+				"access-control-request-method: GET", "access-control-request-headers: "+strings.Repeat("b,", nameCount)))
+		}
 	})
 }

@@ -36,7 +36,8 @@ which is done too, would not have covered `a*a*`.
 **Cause.** The policies were evaluated for each key outside admission control, without a check for a disconnect.
 
 **Fix.** The batch checks its context for each key. A policy knows a bound of its evaluation's steps, and an evaluation that may exceed
-0.1 ms waits for its tenant's turn on half of the cores.
+0.1 ms waits for its tenant's turn on half of the cores. So do checks of new policies, whose flood raised another tenant's latency to a second,
+and preflights that compare many header names with many patterns.
 
 **Rejected.** A limit per principal would refuse stored policies. Matching `?` in linear time would leave thousands of ordinary patterns as costly.
 
