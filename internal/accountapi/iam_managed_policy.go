@@ -165,7 +165,7 @@ func (q *queryCall) readPolicyPage(page *pb.NamePage) ([]*pb.ManagedPolicy, erro
 
 // listPolicies lists the stored policies by name, and then the built-in ones. A marker is the ARN of a policy in lower case.
 func (q *queryCall) listPolicies() (elements, error) {
-	if err := q.authorizeListing("policy"); err != nil {
+	if err := q.admitRecordListing("policy"); err != nil {
 		return nil, err
 	}
 	var policies []*managedPolicy

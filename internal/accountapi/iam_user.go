@@ -97,7 +97,7 @@ func (q *queryCall) readUserPage(page *pb.NamePage) ([]*pb.User, error) {
 }
 
 func (q *queryCall) listUsers() (elements, error) {
-	if err := q.authorizeListing("user"); err != nil {
+	if err := q.admitRecordListing("user"); err != nil {
 		return nil, err
 	}
 	var users []*pb.User

@@ -15,6 +15,7 @@ import (
 	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/auth"
 	"github.com/rangestore/rangestore/internal/authorization"
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
@@ -90,4 +91,18 @@ func TestListingsReadBoundedPages(t *testing.T) {
 	require.Equal(t, builtins, store.listAllPages(t, "Action=ListPolicies&Scope=AWS&MaxItems=1"))
 	require.Equal(t, builtins[:1], store.listAllPages(t, "Action=ListPolicies&OnlyAttached=true"))
 	require.Less(t, store.maxResultSize, 256<<10)
+}
+
+func TestListingsReserveTheirMemoryBeforeTheyRead(t *testing.T) {
+	t.Parallel()
+	for _, action := range []string{"ListUsers", "ListPolicies"} {
+		store := &listingStore{}
+		_, err := New(store, nil, &accesscache.Tracker{}).HandleRequest(t.Context(), &Request{
+			Service: auth.ServiceIAM, Method: http.MethodPost, Body: []byte("Action=" + action),
+			Principal:     &authorization.Principal{Key: &pb.AccessKey{}, Account: &pb.Account{Id: testAccountID}},
+			ReserveMemory: func(int64) error { return object.SlowDown },
+		})
+		require.ErrorIs(t, err, object.SlowDown)
+		require.Zero(t, store.maxResultSize)
+	}
 }

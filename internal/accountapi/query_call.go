@@ -239,6 +239,16 @@ func (q *queryCall) getPageSize() int {
 	return cmp.Or(pageSize, defaultPageSize)
 }
 
+// admitRecordListing is authorizeListing for users or policies. It also reserves the memory of a page and of one query.
+func (q *queryCall) admitRecordListing(kind string) error {
+	// listedRecordSize is the memory of the largest record with its description.
+	const listedRecordSize = 4 << 10
+	if err := q.authorizeListing(kind); err != nil || q.ReserveMemory == nil {
+		return err
+	}
+	return q.ReserveMemory(int64(q.getPageSize()+maxQueryRecordCount) * listedRecordSize)
+}
+
 // visitRecords calls visit with the records whose names follow afterName, until it returns false. Each query reads at most
 // maxQueryRecordCount of them, so that neither a result nor a reader's turn in the system range grows with the account.
 func visitRecords[Record interface{ GetName() string }](afterName string, readPage func(*pb.NamePage) ([]Record, error), visit func(Record) bool) error {

@@ -72,6 +72,8 @@ type Request struct {
 	Body             []byte
 	Principal        *authorization.Principal
 	Conditions       *policy.Conditions
+	// ReserveMemory, unless nil, counts size bytes in the tenant's share until the request ends, or fails with SlowDown.
+	ReserveMemory func(size int64) error
 	// Evaluations may be nil.
 	Evaluations    *authorization.EvaluationGate
 	Now            time.Time

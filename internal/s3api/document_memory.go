@@ -19,7 +19,8 @@ const (
 	// Large bodies wait for memory beyond largeBodyFreeMultiple, so they leave some of their tenant's share for responses.
 	largeBodyFreeMultiple = 1
 	largeBodyTimeout      = 3 * time.Second
-	largeBodyPollInterval = 10 * time.Millisecond
+	minPollInterval       = 5 * time.Millisecond
+	maxPollInterval       = 160 * time.Millisecond
 	// parsedTagSize is half the memory of an xmlElement.
 	parsedTagSize = 48
 )
@@ -40,14 +41,15 @@ func estimateParsedSize(content []byte) int64 {
 	return int64(2*len(content) + parsedTagSize*min(tagCount, 2*maxXMLElementCount))
 }
 
-// waitForDocumentMemory is chargeDocumentMemory for a large body. The call may then wait for an unavailable range, so it takes
+// waitForDocumentMemory is chargeDocumentMemory for a large body or an IAM listing. The call may then wait for an unavailable range, so it takes
 // no slot that other tenants could wait for.
 func (c *call) waitForDocumentMemory(size int64) error {
-	deadline := time.Now().Add(largeBodyTimeout)
+	deadline, interval := time.Now().Add(largeBodyTimeout), minPollInterval
 	for !c.server.documentMemory.TryAddSize(admission.GetOwner(c.Context), size, documentMemorySize, largeBodyFreeMultiple) {
-		if time.Now().After(deadline) || clock.WaitForDuration(c.Context, largeBodyPollInterval) != nil {
+		if time.Now().After(deadline) || clock.WaitForDuration(c.Context, interval) != nil {
 			return c.refuseDocument()
 		}
+		interval = min(2*interval, maxPollInterval)
 	}
 	c.chargedSize += size
 	return nil

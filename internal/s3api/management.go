@@ -20,7 +20,7 @@ func (c *call) executeManagement() error {
 	response, err := c.server.accounts.HandleRequest(c.Context, &accountapi.Request{
 		Service: c.identity.Service, Method: c.Method, Path: c.DecodedPath, Query: c.Query, Body: c.identity.Content,
 		Principal: c.identity.Principal, Conditions: &c.conditions, Now: c.getCurrentTime(), ID: c.requestID.String(),
-		ClusterVersion: c.minCommandVersion, Evaluations: c.server.evaluations,
+		ClusterVersion: c.minCommandVersion, Evaluations: c.server.evaluations, ReserveMemory: c.waitForDocumentMemory,
 	})
 	if c.managementCall, c.auditDetails = response.CallName, response.AuditDetails; err != nil {
 		return err

@@ -25,11 +25,12 @@ as the previous release, so it still scans the keys, but decodes only those whos
 a built-in policy's attachments read all users in the same way.
 
 **Fix.** The gateway reads 128 records at a time from the marker on, until its page is full. The query had these parameters already.
+With only that, 256 concurrent pages of 1,000 policies took a gateway to 1.1 GiB, so a listing now reserves memory in its tenant's share.
 
 **Cost.** Policies are now in the order of their names, not of their paths. Keeping the old order would need a scan of the account
 for each page, or another index. A page of over 128 entries is no longer one snapshot.
 
-**Test.** `TestListingsReadBoundedPages`.
+**Tests.** `TestListingsReadBoundedPages`, `TestListingsReserveTheirMemoryBeforeTheyRead`.
 
 ## `key list` had no pages
 
