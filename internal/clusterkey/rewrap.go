@@ -24,6 +24,14 @@ func IsSuperseded(older, newer []byte) bool {
 	return false
 }
 
+// MayBeSuperseded is IsSuperseded, or that newer has had no space for the digests of its oldest predecessors, and older may be one.
+// That permits no deletion of older.
+func MayBeSuperseded(older, newer []byte) bool {
+	parsed := parseWrappedKey(newer)
+	isTruncated := len(parsed.getDigests()) >= parsed.getMaxDigestsSize()
+	return IsSuperseded(older, newer) || isTruncated && DescribeDataKeys(older).Count <= parsed.Count && !IsSuperseded(newer, older)
+}
+
 // RewrapKey returns the key in wrapped, which s unwraps, wrapped by successor. Equal arguments give equal results, so a
 // rotation that is repeated after a loss of metadata agrees with the disks that stored the first one.
 func (s Secret) RewrapKey(wrapped []byte, successor Secret) ([]byte, error) {

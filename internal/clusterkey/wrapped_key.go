@@ -65,6 +65,12 @@ func (l DataKeyList) encodeTrailer() []byte {
 	return trailer
 }
 
+// getMaxDigestsSize returns the space for the digests of the predecessors.
+func (l DataKeyList) getMaxDigestsSize() int {
+	freeSize := MaxWrappedSize - saltSize - sealOverhead - l.Count*keySize - len(l.encodeTrailer())
+	return min(maxPredecessorCount, freeSize/digestSize) * digestSize
+}
+
 // wrappedKey is the parsed form of
 //
 //	salt (16 bytes) | digests (8 bytes each) | nonce | encrypted data keys (32 bytes each) | tag | trailer
@@ -107,9 +113,8 @@ func (s Secret) openDataKeys(parsed wrappedKey) ([]byte, error) {
 // wrapSuccessor wraps the data keys in material as a successor of newest. Equal arguments give equal results.
 func (s Secret) wrapSuccessor(newest, material []byte, list DataKeyList) []byte {
 	trailer := list.encodeTrailer()
-	freeSize := MaxWrappedSize - saltSize - sealOverhead - len(material) - len(trailer)
 	digests := append(binary.BigEndian.AppendUint64(nil, ComputeDigest(newest)), parseWrappedKey(newest).getDigests()...)
-	digests = digests[:min(len(digests), min(maxPredecessorCount, freeSize/digestSize)*digestSize)]
+	digests = digests[:min(len(digests), list.getMaxDigestsSize())]
 	salt := slices.Concat(deriveKey(material, "rangestore salt "+string(digests), saltSize), digests)
 	return slices.Concat(salt, s.newWrapper(salt).sealValue(string(trailer), material), trailer)
 }

@@ -123,7 +123,7 @@ func (k *Keyring) WaitForKey(wrapped []byte, storedAddresses ...string) error {
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.options.JoinAddresses, storedAddresses))))
 	for {
 		// A node with a different secret decides nothing: it may be the one that is wrong.
-		if _ = k.ExchangeKeys(ctx, addresses); k.current.Load().isKnownKey(wrapped) {
+		if _ = k.ExchangeKeys(ctx, addresses); k.current.Load().isKnownKey(wrapped) || clusterkey.MayBeSuperseded(wrapped, k.GetWrappedKey()) {
 			return nil
 		}
 		if clock.WaitForDuration(ctx, successorPollInterval) != nil {

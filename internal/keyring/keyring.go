@@ -174,5 +174,8 @@ func (k *Keyring) addKey(wrapped []byte, isFromSystemRange bool) error {
 		}
 		return nil
 	}
+	if !isFromSystemRange && clusterkey.MayBeSuperseded(wrapped, next.wrapped) {
+		return nil
+	}
 	return clusterkey.ErrWrongSecret
 }

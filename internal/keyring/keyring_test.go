@@ -175,3 +175,19 @@ func TestMissingSecretFileIsReportedButAPipeIsNot(t *testing.T) {
 		require.False(t, node.MakeReport().LacksCurrentSecret)
 	})
 }
+
+func TestDiskThatHasMissedMoreRotationsThanTheKeyListsCanReturn(t *testing.T) {
+	runRotationTest(t, func(t *testing.T, r *testRotation) {
+		// The prefix stands for the digests of many later rotations, each of which would take a key derivation.
+		newest, err := r.newSecret.RewrapKeyAfter(r.newKey, append(make([]byte, 4096), r.newKey...), r.newSecret)
+		require.NoError(t, err)
+		require.False(t, clusterkey.IsSuperseded(r.oldKey, newest))
+		joinNode := r.startNode(t, r.newSecret)
+		require.NoError(t, joinNode.CheckKey(newest))
+		returned := r.startNode(t, r.newSecret, joinNode.Address)
+		require.NoError(t, returned.WaitForKey(r.oldKey))
+		require.NoError(t, returned.CheckKey(r.oldKey))
+		_, err = returned.AcceptKey(r.oldKey)
+		require.ErrorIs(t, err, clusterkey.ErrWrongSecret)
+	})
+}

@@ -11,6 +11,7 @@ import (
 )
 
 // A witness set exists only from cluster version 5, so beside disks of version 4 it belongs to a discarded history.
+// No controller tells the node that the cluster has version 4.
 func TestKnownIssueWitnessStateOutlastsARestoreOfVersion4(t *testing.T) {
 	n := newTestNode(t, "o")
 	n.version = clusterversion.Latest
@@ -21,7 +22,7 @@ func TestKnownIssueWitnessStateOutlastsARestoreOfVersion4(t *testing.T) {
 	})
 	n.submitClaims(makeClaims(1, 1, 9)...)
 
-	n.version = clusterversion.Version4
+	n.version = 0
 	n.runBoot(func(t *testing.T, s *Store) {
 		response, _ := s.submitClaims(t.Context(), &pb.WitnessRequest{Claims: makeClaims(1, 1, 5), IsReadOnly: true})
 		knownissue.RequireSymptom(t, len(response.GetConflicts()) > 0 && set.EqualVT(response.Stamp.GetSet()),

@@ -73,6 +73,13 @@ func (s *Store) readState(ctx context.Context) (*stateFiles, error) {
 	refusal := errors.New("no state-dir is accessible")
 	for _, path := range s.listStatePaths(s.getClusterID(), s.options.Directories, s.options.FallbackDirectories) {
 		stateFrames, err := readFrames(s.options.FS, path)
+		if len(stateFrames) > 0 && stateFrames[0].State.GetStamp().GetSet() != nil && s.copies.hasClusterReturnedToVersion4(ctx) {
+			s.options.Logger.Warn("the cluster was restored to cluster version 4, so the node discards its later witness state", "path", path)
+			if err = s.removeStateFiles(path); err != nil {
+				return nil, err
+			}
+			err = fs.ErrNotExist
+		}
 		switch {
 		case isMissing(err):
 			files.paths = append(files.paths, path)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/wakeup"
@@ -123,6 +124,46 @@ func (c *diskCopies) readDisk(key diskKey) diskRead {
 		read.placement = frames[0].Placement
 	}
 	return read
+}
+
+// hasClusterReturnedToVersion4 is for a node whose state has a witness set, which exists only from cluster version 5. If a data disk
+// still has a copy, the node abstains until a controller has answered, or for diskTimeout. Without one, its state may be what stops an old image.
+func (c *diskCopies) hasClusterReturnedToVersion4(ctx context.Context) bool {
+	options := c.store.options
+	if !c.hasAnyCopy() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
+	for options.GetClusterVersion() == 0 {
+		if clock.WaitForDuration(ctx, joinPollInterval) != nil {
+			return false
+		}
+	}
+	return options.GetClusterVersion() == clusterversion.Version4
+}
+
+// hasAnyCopy ignores the disks that take longer than diskCheckInterval.
+func (c *diskCopies) hasAnyCopy() bool {
+	disks := slices.DeleteFunc(slices.Clone(c.store.options.Disks.ListDisks()), (*pb.DiskReport).GetIsFailed)
+	results, timeout := make(chan bool, len(disks)), time.After(diskCheckInterval)
+	for _, disk := range disks {
+		go func() {
+			frames, _ := readFrames(c.store.options.FS, filepath.Join(disk.Path, diskFileName))
+			results <- len(frames) > 0
+		}()
+	}
+	for range disks {
+		select {
+		case hasCopy := <-results:
+			if hasCopy {
+				return true
+			}
+		case <-timeout:
+			return false
+		}
+	}
+	return false
 }
 
 // mergeAtStart fails while the node has lost the fences that its disks had, and has no others.

@@ -300,3 +300,34 @@ func TestBootResponseNamesDecommissionedWitnessesAndTheRegistration(t *testing.T
 		})
 	}
 }
+
+// The data disk is restored from cluster version 4, and the state directory is not. Version 0 means that no controller answers.
+func TestStateWithASetIsDiscardedOnlyIfAControllerHasVersion4(t *testing.T) {
+	for _, version := range []clusterversion.Version{0, clusterversion.Version4, clusterversion.Latest} {
+		n, copyPath := newTestNode(t, "o"), getDiskPath(0)+"/"+diskFileName
+		n.version = clusterversion.Version4
+		n.submitClaims(makeClaims(1, 1, 5)...)
+		image := n.readFile(copyPath)
+
+		n.version = clusterversion.Latest
+		set := &pb.WitnessSet{Version: 1, Members: []*pb.WitnessMember{{Address: "storage:1", Id: n.getID()}}}
+		n.runBoot(func(t *testing.T, s *Store) {
+			_, err := s.exchangeState(t.Context(), &pb.WitnessExchange{State: &pb.WitnessState{Stamp: &pb.WitnessStamp{Set: set}}})
+			require.NoError(t, err)
+		})
+		n.submitClaims(makeClaims(1, 1, 9)...)
+
+		n.version = version
+		n.writeFile(copyPath, image)
+		n.runBoot(func(t *testing.T, s *Store) {
+			hasConflict := func(index uint64) bool {
+				response, err := s.submitClaims(t.Context(), &pb.WitnessRequest{Claims: makeClaims(1, 1, index), IsReadOnly: true})
+				require.NoError(t, err)
+				return len(response.Conflicts) > 0
+			}
+			require.True(t, hasConflict(4), "version %d", version)
+			require.Equal(t, version != clusterversion.Version4, hasConflict(5), "version %d", version)
+			require.Equal(t, version != clusterversion.Version4, s.hasWitnessSet(), "version %d", version)
+		})
+	}
+}

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
-// A disk joins with the key of a former secret only if the cluster's key supersedes it.
-func TestKnownIssueKeyThatMissedManyRotationsIsNotSuperseded(t *testing.T) {
+// A disk joins with the key of a former secret only if the cluster's key may supersede it.
+func TestKeyThatMissedManyRotationsMayBeSuperseded(t *testing.T) {
 	const rotationCount, initialKeyCount = 17, MaxDataKeyCount - 17
 	secret, list := Secret{"the initial secret"}, DataKeyList{Count: initialKeyCount, ActiveIndex: initialKeyCount - 1}
 	wrappedKeys := [][]byte{secret.wrapSuccessor(secret.CreateUnsaltedKey(), generateBytes(initialKeyCount*keySize), list)}
@@ -24,9 +22,11 @@ func TestKnownIssueKeyThatMissedManyRotationsIsNotSuperseded(t *testing.T) {
 		require.NoError(t, err)
 		secret, wrappedKeys = successor, append(wrappedKeys, wrapped)
 	}
-	mayReturn := func(missedCount int) bool {
-		return IsSuperseded(wrappedKeys[rotationCount-missedCount], wrappedKeys[rotationCount])
+	oldest, newest := wrappedKeys[0], wrappedKeys[rotationCount]
+	require.False(t, IsSuperseded(oldest, newest), "its digest has had no space")
+	for index, older := range wrappedKeys[:rotationCount] {
+		require.True(t, MayBeSuperseded(older, newest), "rotation %d", index)
+		require.False(t, MayBeSuperseded(newest, older), "rotation %d", index)
 	}
-	require.True(t, mayReturn(16))
-	knownissue.RequireSymptom(t, !mayReturn(17), "the cluster key does not supersede that of a disk that has missed 17 of 79 rotations")
+	require.False(t, MayBeSuperseded(secret.CreateWrappedKey(), wrappedKeys[1]), "a key with all its digests knows its predecessors")
 }
