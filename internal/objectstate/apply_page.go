@@ -16,9 +16,6 @@ import (
 
 // This file is the only path by which versions arrive from outside the cluster. It trusts nothing in a change.
 
-// ChangeSchema describes the changes that this build can apply.
-var ChangeSchema = clusterversion.NewSchema(&pb.Change{})
-
 // maxIncomingDateUs is the start of the year 10000.
 const maxIncomingDateUs = 253402300800 * microsecondsPerSecond
 

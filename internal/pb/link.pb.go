@@ -409,10 +409,12 @@ func (x *PendingPromotion) GetPromotion() *Promotion {
 
 // LinkChange fails with Conflict unless the bucket has the ID and the expected link.
 type LinkChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"fixed64,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Expected      *Link                  `protobuf:"bytes,2,opt,name=expected,proto3" json:"expected,omitempty"`
-	Link          *Link                  `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"fixed64,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Expected *Link                  `protobuf:"bytes,2,opt,name=expected,proto3" json:"expected,omitempty"`
+	Link     *Link                  `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
+	// Also sets BucketConfig.has_foreign_ids. From cluster version 6.
+	HasForeignIds bool `protobuf:"varint,743,opt,name=has_foreign_ids,json=hasForeignIds,proto3" json:"has_foreign_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *LinkChange) GetLink() *Link {
 		return x.Link
 	}
 	return nil
+}
+
+func (x *LinkChange) GetHasForeignIds() bool {
+	if x != nil {
+		return x.HasForeignIds
+	}
+	return false
 }
 
 type Promotion struct {
@@ -2843,12 +2852,13 @@ const file_link_proto_rawDesc = "" +
 	"\x06import\x18\x85\x06 \x01(\v2\x12.rangestore.ImportR\x06import\"]\n" +
 	"\x10PendingPromotion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x123\n" +
-	"\tpromotion\x18\x02 \x01(\v2\x15.rangestore.PromotionR\tpromotion\"}\n" +
+	"\tpromotion\x18\x02 \x01(\v2\x15.rangestore.PromotionR\tpromotion\"\xa6\x01\n" +
 	"\n" +
 	"LinkChange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12,\n" +
 	"\bexpected\x18\x02 \x01(\v2\x10.rangestore.LinkR\bexpected\x12$\n" +
-	"\x04link\x18\x03 \x01(\v2\x10.rangestore.LinkR\x04link\"\xf5\x01\n" +
+	"\x04link\x18\x03 \x01(\v2\x10.rangestore.LinkR\x04link\x12'\n" +
+	"\x0fhas_foreign_ids\x18\xe7\x05 \x01(\bR\rhasForeignIds\"\xf5\x01\n" +
 	"\tPromotion\x12\x1b\n" +
 	"\tis_forced\x18\x01 \x01(\bR\bisForced\x12?\n" +
 	"\x0estart_position\x18\x02 \x01(\v2\x18.rangestore.FeedPositionR\rstartPosition\x12(\n" +

@@ -77,6 +77,7 @@ func (m *LinkChange) CloneVT() *LinkChange {
 	r.BucketId = m.BucketId
 	r.Expected = m.Expected.CloneVT()
 	r.Link = m.Link.CloneVT()
+	r.HasForeignIds = m.HasForeignIds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1123,6 +1124,9 @@ func (this *LinkChange) EqualVT(that *LinkChange) bool {
 		return false
 	}
 	if !this.Link.EqualVT(that.Link) {
+		return false
+	}
+	if this.HasForeignIds != that.HasForeignIds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2823,6 +2827,18 @@ func (m *LinkChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasForeignIds {
+		i--
+		if m.HasForeignIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Link != nil {
 		size, err := m.Link.MarshalToSizedBufferVT(dAtA[:i])
@@ -5151,6 +5167,9 @@ func (m *LinkChange) SizeVT() (n int) {
 		l = m.Link.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasForeignIds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6686,6 +6705,26 @@ func (m *LinkChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 743:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasForeignIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasForeignIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

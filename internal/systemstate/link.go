@@ -21,6 +21,7 @@ func changeLink(bucket *pb.Bucket, change *pb.LinkChange, request *pb.BeginBucke
 	case config.Versioning != pb.Versioning_VERSIONING_ENABLED:
 		return object.NewError(object.InvalidBucketState, "replication needs versioning to be enabled on bucket %q", bucket.Name)
 	}
+	config.HasForeignIds = config.HasForeignIds || change.HasForeignIds
 	if config.Link = link; link.Role == pb.LinkRole_LINK_ROLE_PRIMARY || link.Role == pb.LinkRole_LINK_ROLE_PROMOTING {
 		enableFeed(bucket, request)
 	}

@@ -43,16 +43,17 @@ type testSite struct {
 // startSites returns the paired sites a and b, without buckets.
 func startSites(t *testing.T, options devtest.Options) (a, b *testSite) {
 	t.Parallel()
-	options.StorageNodeCount = 3
-	options.MetadataNodeCount = max(options.MetadataNodeCount, 1)
-	a, b = &testSite{T: t, name: "a"}, &testSite{T: t, name: "b"}
-	for _, s := range []*testSite{a, b} {
-		s.cluster = devtest.Start(t, options)
-		s.client = s.cluster.NewS3Client(0, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
-	}
+	a, b = startSite(t, "a", options), startSite(t, "b", options)
 	a.inviteSite(b)
 	b.inviteSite(a)
 	return a, b
+}
+
+func startSite(t *testing.T, name string, options devtest.Options) *testSite {
+	options.StorageNodeCount = 3
+	options.MetadataNodeCount = max(options.MetadataNodeCount, 1)
+	cluster := devtest.Start(t, options)
+	return &testSite{t, name, cluster, cluster.NewS3Client(0, func(options *s3.Options) { options.RetryMaxAttempts = 1 })}
 }
 
 func (s *testSite) inviteSite(other *testSite) {

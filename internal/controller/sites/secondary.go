@@ -106,6 +106,9 @@ func (r *run) pullChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.followForeignIDs(ctx, state); err != nil {
+		return err
+	}
 	lockErr := r.followLockConfig(ctx, state)
 	if isTransient(lockErr) {
 		return lockErr
@@ -206,6 +209,19 @@ func (r *run) runPuller(ctx context.Context, puller *site.Puller, source peer.So
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return progress, err
+}
+
+// followForeignIDs completes a secondary that a release of cluster version 5 has created, which ignores that field of the offer.
+// After the first copy the peer has no say in it, because it changes how the markers of a listing are read.
+func (r *run) followForeignIDs(ctx context.Context, state *pb.LinkState) error {
+	link := r.getLink()
+	if !state.HasForeignIds || r.getAssignment().bucket.Config.HasForeignIds || link.IsComplete || link.ScanId != 0 ||
+		!r.manager.hasClusterVersion(clusterversion.Version6) {
+		return nil
+	}
+	change := &pb.LinkChange{BucketId: r.bucketID, Expected: link, Link: link, HasForeignIds: true}
+	_, err := r.manager.changeBucket(ctx, &pb.BucketChange{Name: r.bucket.Name, Change: &pb.BucketChange_ChangeLink{ChangeLink: change}})
+	return err
 }
 
 // followLockConfig never disables object lock, or raises the maximum retention. The default retention applies only after a promotion.
