@@ -177,3 +177,16 @@ func TestControllerWithoutALeaseAcknowledgesNoMaintenanceCommand(t *testing.T) {
 		}
 	})
 }
+
+func TestDecommissionWithoutAServingQuorumNamesTheWitnesses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.setRemovalResult(errors.New("the node has members"))
+		c.startStorageNode()
+		require.NoError(t, c.setNodeState("storage", pb.NodeState_NODE_STATE_DECOMMISSIONING))
+		require.NotContains(t, c.getStatus().Progress[0].BlockingCause, "witnesses")
+		c.silentGrantors.Store("storage:1", true)
+		time.Sleep(time.Minute)
+		require.Equal(t, "too few witnesses answer; start or reconnect storage:1", c.getStatus().Progress[0].BlockingCause)
+	})
+}

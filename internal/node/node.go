@@ -283,7 +283,7 @@ func (n *Node) startAdminServer() {
 	}
 	server := adminserver.NewServer(adminserver.Options{NodeName: n.options.Name, Credentials: n.credentials,
 		Metadata: n.metadata, Member: n.member, Transport: n.client, IsReady: n.isReady, Stopping: n.stopping, JoinAddresses: n.options.JoinAddresses,
-		IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
+		AwaitsWitnessSet: n.awaitsWitnessSet, IsController: n.isController, S3Metrics: n.metrics, Logger: n.options.Logger})
 	go func() { _ = server.Serve(n.adminListener) }()
 	n.stopSteps = append(n.stopSteps, server.Close)
 }

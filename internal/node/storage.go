@@ -100,3 +100,10 @@ func (n *Node) startStorage(options StorageOptions, gatewayOptions GatewayOption
 	n.closeOnStop(verify.RegisterChecker(n.server, verify.CheckerOptions{Transport: n.client, Metadata: n.metadata, GetKey: n.clusterKey.Load}))
 	return n.startS3Server(gatewayOptions, volumes)
 }
+
+// awaitsWitnessSet is false for a leaving node, which the set omits.
+func (n *Node) awaitsWitnessSet() bool {
+	store, state := n.witnessStore.Load(), n.member.GetState()
+	isLeaving := state == pb.NodeState_NODE_STATE_DECOMMISSIONING || state == pb.NodeState_NODE_STATE_DECOMMISSIONED
+	return store != nil && !isLeaving && store.AwaitsAdmission()
+}

@@ -50,6 +50,8 @@ type Options struct {
 	Member      Member
 	Transport   *rpc.Client
 	IsReady     func() bool
+	// AwaitsWitnessSet reports whether a storage node has yet to be added to the witness set. It may be nil.
+	AwaitsWitnessSet func() bool
 	// JoinAddresses are asked for a diagnosis when the controller does not answer.
 	JoinAddresses []string
 	// Stopping is closed when a graceful stop begins.
@@ -107,6 +109,9 @@ func (o *Options) checkReadiness() error {
 	}
 	if !o.IsReady() {
 		return fmt.Errorf("node %s has no recent heartbeat response from the controller, a slow network, or no contact with a range's leader", o.NodeName)
+	}
+	if o.AwaitsWitnessSet != nil && o.AwaitsWitnessSet() {
+		return fmt.Errorf("node %s is not in the witness set yet; if that lasts, see `rangestore status`", o.NodeName)
 	}
 	return nil
 }

@@ -275,6 +275,14 @@ func (r *Renewer) CheckLastRenewal() error {
 	return nil
 }
 
+// ListMissedWitnesses returns the addresses that did not answer the last renewal if that lacked a serving quorum, and otherwise nil.
+func (r *Renewer) ListMissedWitnesses() []string {
+	if addresses := r.silentAddresses.Load(); addresses != nil {
+		return *addresses
+	}
+	return nil
+}
+
 // commitSet holds roundSlot, so that no round has the set without its fences.
 func (r *Renewer) commitSet(ctx context.Context, set *pb.WitnessSet, fences []*pb.Mark) error {
 	return r.runRound(ctx, func(*leaseRound) error {

@@ -3,6 +3,7 @@ package nodes
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
@@ -211,6 +212,10 @@ func (m *StateManager) assessProgress(node *pb.NodeStatus, topology *rangeplanne
 			}
 			if isEmpty && m.witnesses.IsWitness(node.Report.Address) {
 				isEmpty, progress.BlockingCause = false, "the node has not left the witness set yet; see `rangestore status`"
+			}
+			// Without a serving quorum nothing counts as archived, so every other cause may be a consequence.
+			if addresses := m.lease.ListMissedWitnesses(); len(addresses) > 0 {
+				progress.BlockingCause = "too few witnesses answer; start or reconnect " + strings.Join(addresses, ", ")
 			}
 		}
 	default:

@@ -98,6 +98,9 @@ type Store struct {
 	adoptedClusterID atomic.Uint64
 	// isInPreferredDirectory is set once the state is durable in one of Options.Directories.
 	isInPreferredDirectory atomic.Bool
+	// isAdmitted and hadJoinedAtStart belong to AwaitsAdmission.
+	isAdmitted       atomic.Bool
+	hadJoinedAtStart bool
 	// fences are those of the table, without those that only marks imply.
 	fences                     atomic.Pointer[witness.FenceSet]
 	stateChanged, marksChanged wakeup.Signal
@@ -129,6 +132,7 @@ func New(options Options) *Store {
 		stateChanged: wakeup.NewSignal(), marksChanged: wakeup.NewSignal(),
 		unwrittenMarks: map[[2]string]*pb.Mark{}, writeEnded: make(chan struct{})}
 	s.copies.store, s.copies.updateDue = s, wakeup.NewSignal()
+	s.hadJoinedAtStart = s.hasJoined()
 	witness.SubmitClaims.Handle(options.Server, s.submitClaims)
 	witness.RegisterBoot.Handle(options.Server, s.registerBoot)
 	witness.StoreFences.Handle(options.Server, s.storeFences)

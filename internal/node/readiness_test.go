@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +15,6 @@ import (
 	"github.com/rangestore/rangestore/internal/admin"
 	"github.com/rangestore/rangestore/internal/clock"
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/node"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/rpc"
@@ -21,7 +22,7 @@ import (
 )
 
 // The controller changes the witness set about a second after a node has joined. Dropped requests prolong that time.
-func TestKnownIssueStorageNodeIsReadyBeforeItIsAWitness(t *testing.T) {
+func TestStorageNodeIsReadyOnlyAsAWitness(t *testing.T) {
 	t.Parallel()
 	const formerCount = 3
 	basePort, releasePorts, err := devtest.ReservePorts()
@@ -63,15 +64,23 @@ func TestKnownIssueStorageNodeIsReadyBeforeItIsAWitness(t *testing.T) {
 
 	isSetFrozen.Store(true)
 	startNode(1 + formerCount)
-	isReady := false
-	for deadline := time.Now().Add(discoveryTimeout); !isReady && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	probeReadiness := func() string {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+getAddress(1+formerCount, 1)+"/health/ready", nil)
 		require.NoError(t, err)
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			isReady = response.StatusCode == http.StatusOK
-			require.NoError(t, response.Body.Close())
-		}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return strings.TrimSpace(string(body))
 	}
-	require.Eventually(t, hasFormerSet, discoveryTimeout, 50*time.Millisecond)
-	knownissue.RequireSymptom(t, isReady, "the readiness probe of a new storage node passes before the node is a witness")
+	var answer string
+	require.Eventually(t, func() bool {
+		answer = probeReadiness()
+		return !strings.Contains(answer, "no recent heartbeat response")
+	}, discoveryTimeout, 50*time.Millisecond)
+	require.Contains(t, answer, "witness set")
+
+	isSetFrozen.Store(false)
+	require.Eventually(t, func() bool { return probeReadiness() == "ok" }, discoveryTimeout, 50*time.Millisecond)
 }
