@@ -38,7 +38,7 @@ func compareBlobs(left, right ListedBlob) int {
 		cmp.Compare(left.Address.VolumeId, right.Address.VolumeId))
 }
 
-// newSortedRun sorts blobs. It keeps a large run in spillDirectory, unless that is "".
+// newSortedRun sorts blobs. It keeps a large run in spillDirectory, unless that is "" or cannot be written.
 func newSortedRun(volumeID uint64, blobs []ListedBlob, spillDirectory string) (*sortedRun, error) {
 	slices.SortFunc(blobs, compareBlobs)
 	var content bytes.Buffer
@@ -60,18 +60,24 @@ func newSortedRun(volumeID uint64, blobs []ListedBlob, spillDirectory string) (*
 	if spillDirectory == "" || run.size <= maxResidentRunSize {
 		return run, nil
 	}
-	file, err := os.CreateTemp(spillDirectory, "archive-listing-")
+	if file, err := createUnlinkedFile(spillDirectory, content.Bytes()); err == nil {
+		run.content = file
+	}
+	return run, nil
+}
+
+func createUnlinkedFile(directory string, content []byte) (*os.File, error) {
+	file, err := os.CreateTemp(directory, "archive-listing-")
 	if err != nil {
-		return nil, fmt.Errorf("store the listing of volume %d: %w", volumeID, err)
+		return nil, err
 	}
 	if err = os.Remove(file.Name()); err == nil {
-		_, err = file.Write(content.Bytes())
+		_, err = file.Write(content)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("store the listing of volume %d: %w", volumeID, errors.Join(err, file.Close()))
+		return nil, errors.Join(err, file.Close())
 	}
-	run.content = file
-	return run, nil
+	return file, nil
 }
 
 // runCursor is at one blob of a run.

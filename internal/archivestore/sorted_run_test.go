@@ -98,3 +98,15 @@ func BenchmarkAgedScan(b *testing.B) {
 	b.ReportMetric(float64(statistics.HeapAlloc)/(1<<20), "live-MiB")
 	b.ReportMetric(float64(storedSize)/(1<<20), "file-MiB")
 }
+
+func TestRunStaysInMemoryIfItsSpillFails(t *testing.T) {
+	t.Parallel()
+	run, expected := makeRandomRun(t, 1, 3000, t.TempDir()+"/absent")
+	require.Greater(t, run.size, int64(maxResidentRunSize))
+	var listed []ListedBlob
+	for blob, err := range mergeRuns([]*sortedRun{run}) {
+		require.NoError(t, err)
+		listed = append(listed, blob)
+	}
+	require.Equal(t, expected, listed)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,10 @@ import (
 const (
 	maxIncomingSnapshots = 8
 	snapshotIdleTicks    = 100
+	// smallSnapshotSize may use the space above exhaustedSpaceSize, so that a full disk does not cost small ranges a replica.
+	smallSnapshotSize = 16 << 20
+	// snapshotSpaceRetryTicks separates the attempts at a snapshot that has not fit.
+	snapshotSpaceRetryTicks = 600
 )
 
 // snapshotReceiver holds the transfers in progress.
@@ -27,6 +32,8 @@ type snapshotReceiver struct {
 	store     *Store
 	mutex     sync.Mutex
 	transfers map[uint64]*incomingSnapshot
+	// spaceRetryTicks has, by range ID, the tick of the next attempt after a lack of space.
+	spaceRetryTicks map[uint64]uint64
 }
 
 // incomingSnapshot is one transfer. A snapshot of one chunk becomes a batch; a larger one is staged
@@ -43,6 +50,7 @@ type incomingSnapshot struct {
 	mutex       sync.Mutex
 	sequence    uint64
 	tables      *engine.TableWriter
+	stagedSize  int64
 	isDiscarded bool
 }
 
@@ -112,10 +120,14 @@ func (v *snapshotReceiver) beginTransfer(request *pb.SnapshotRequest) (isComplet
 	if err != nil {
 		return false, err
 	}
+	// The size is an estimate before compression, so it only decides whether another attempt may be early.
+	spaceErr := s.checkSnapshotSpace(header.Applied.Size, header.Applied.Size)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.transfers[transfer.id] != nil {
 		return false, nil
+	} else if spaceErr != nil && s.getTick() < v.spaceRetryTicks[descriptor.RangeId] {
+		return false, spaceErr
 	}
 	for _, other := range v.transfers {
 		// The first replicas of a rebuilt range offer their snapshots while the builder still sends its own.
@@ -177,6 +189,13 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 		transfer.tables = engine.NewTableWriter(s.engine, fmt.Sprintf("%016x", transfer.id), getColumnBounds(transfer.span))
 	}
 	if transfer.tables != nil {
+		transfer.stagedSize += int64(len(request.Records))
+		if err := s.checkSnapshotSpace(transfer.stagedSize, int64(len(request.Records))); err != nil {
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			v.spaceRetryTicks[transfer.header.Record.Range.RangeId] = s.getTick() + snapshotSpaceRetryTicks
+			return err
+		}
 		put = transfer.tables.PutRecord
 	} else if transfer.replica != nil {
 		put = nil // The deletions must precede the records, and are known only under the replica's mutex.
@@ -203,6 +222,19 @@ func (v *snapshotReceiver) receiveChunk(transfer *incomingSnapshot, request *pb.
 	var err error = object.NewError(object.Conflict, "the replica was removed during the snapshot")
 	transfer.replica.updateUnderMutex(func() { err = transfer.replica.replaceFromSnapshot(transfer, batch, request.Records) })
 	return err
+}
+
+// checkSnapshotSpace fails if addedSize further bytes of a snapshot of totalSize would use the reserve of the disk.
+func (s *Store) checkSnapshotSpace(totalSize, addedSize int64) error {
+	reserveSize := int64(lowSpaceSize)
+	if totalSize <= smallSnapshotSize {
+		reserveSize = exhaustedSpaceSize
+	}
+	if disk := s.DescribeDisk(); disk.CapacityBytes > 0 && disk.AvailableBytes-addedSize <= reserveSize {
+		return object.NewError(object.StorageFull, "the metadata disk of %s has %d bytes available, and a snapshot of %d bytes or more must leave %d",
+			s.options.Address, disk.AvailableBytes, totalSize, reserveSize)
+	}
+	return nil
 }
 
 func decodeSnapshotChunk(header *pb.SnapshotHeader, records []byte, put func(key, value []byte) error) error {
@@ -370,6 +402,7 @@ func (v *snapshotReceiver) discardTransfer(transfer *incomingSnapshot) {
 func (v *snapshotReceiver) expireTransfers(tick uint64) {
 	var expired []*incomingSnapshot
 	v.mutex.Lock()
+	maps.DeleteFunc(v.spaceRetryTicks, func(_, retryTick uint64) bool { return retryTick <= tick })
 	for _, transfer := range v.transfers {
 		if tick > transfer.activityTick.Load()+snapshotIdleTicks {
 			expired = append(expired, transfer)

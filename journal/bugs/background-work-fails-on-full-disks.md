@@ -8,7 +8,11 @@
 
 **Cause.** The receiver of a snapshot does not check its free space.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueExhaustedDiskReceivesASnapshot`.
+**Fix.** The receiver measures its disk before each chunk. A snapshot must leave 160 MiB, or 32 MiB while it is under 16 MiB. After a refusal, the next attempt begins once the range's estimated size fits, or after a minute.
+
+**Rejected.** Refusing by the estimated size alone: it counts replaced records and no compression, so a small hot range could stay behind for good.
+
+**Cost.** A replica whose snapshot does not fit stays behind until there is space, or until it moves. **Tests.** `TestSnapshotWaitsForSpace`, `TestLargeSnapshotLeavesTheSpaceForARestart`.
 
 ## A metadata node without space can hang instead of exiting
 
@@ -16,7 +20,11 @@
 
 **Cause.** The storage engine reports only the first reason of a write stall. The node exits only if that reason is level 0, and not if it is the memtables.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueStallOfMemtablesHidesAStallOfL0`.
+**Fix.** The engine ignores the reason. A compaction that begins during a stall reads the number of sublevels itself.
+
+**Rejected.** Treating every stall as one of level 0: a compaction could then take the space of the flush for which the writes wait.
+
+**Tests.** `TestWritesThatWaitForADeferredCompactionHaltTheEngine`, `TestDeferredCompactionDoesNotHaltWritesThatWaitForAFlush`.
 
 ## An unwritable data directory stops the archive's collection
 
@@ -24,7 +32,7 @@
 
 **Cause.** The listing of a large archive volume needs a temporary file, and has no fallback to memory.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueUnwritableSpillDirectoryFailsAListing`.
+**Fix.** The compressed listing stays in memory if its file cannot be written. **Cost.** That memory. **Test.** `TestRunStaysInMemoryIfItsSpillFails`.
 
 ## Sweeps can stall while no storage disk has a free byte
 

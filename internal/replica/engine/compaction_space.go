@@ -29,8 +29,9 @@ type compactionFS struct {
 	vfs.FS
 	// retryTime is set from a failure until a compaction has written its outputs. Pebble would retry one of L0 without a delay.
 	retryTime atomic.Pointer[time.Time]
-	// isL0Stalled means that writes wait for a compaction.
-	isL0Stalled atomic.Bool
+	// While isWriteStalled, writes wait for a compaction if isL0Full. Pebble reports only the first reason of a stall.
+	isWriteStalled atomic.Bool
+	isL0Full       func() bool
 	// hasFailedInStall means that an output that was created in the current stall did not fit.
 	hasFailedInStall atomic.Bool
 }
@@ -42,7 +43,7 @@ func (c *compactionFS) Create(path string, category vfs.DiskWriteCategory) (vfs.
 	if retryTime := c.retryTime.Load(); retryTime != nil {
 		time.Sleep(time.Until(*retryTime))
 	}
-	file := &compactionFile{fs: c, directory: c.PathDir(path), isStalled: c.isL0Stalled.Load()}
+	file := &compactionFile{fs: c, directory: c.PathDir(path), isStalled: c.isWriteStalled.Load() && c.isL0Full()}
 	var err error
 	if file.File, err = c.FS.Create(path, category); err != nil {
 		return nil, file.convertError(err)
@@ -62,9 +63,14 @@ func (f *compactionFile) convertError(err error) error {
 	return errCompactionDeferred
 }
 
+// isL0Full takes Pebble's mutex, which the callbacks of its events hold.
+func (e *Engine) isL0Full() bool {
+	return e.isOpen.Load() && int(e.DB.Metrics().Levels[0].Sublevels) >= e.options.L0StopWritesThreshold
+}
+
 // failIfStalledForSpace stops a store whose writes wait for a compaction that does not fit.
 func (e *Engine) failIfStalledForSpace() {
-	if e.compactionFS.isL0Stalled.Load() && e.compactionFS.hasFailedInStall.Load() {
+	if e.compactionFS.isWriteStalled.Load() && e.compactionFS.hasFailedInStall.Load() {
 		e.haltEngine(fmt.Errorf("%w: writes wait for a compaction that exceeds the free space, and may need more than the minimum for a start", syscall.ENOSPC))
 	}
 }
@@ -73,7 +79,7 @@ type compactionFile struct {
 	vfs.File
 	fs        *compactionFS
 	directory string
-	// isStalled is the value of isL0Stalled when the file was created.
+	// isStalled means that writes waited for a compaction when the file was created.
 	isStalled bool
 	// permittedSize is the number of bytes until the next check.
 	permittedSize int

@@ -92,14 +92,31 @@ func TestStalledWritesResumeWithTheMinimumSpace(t *testing.T) {
 	require.Positive(t, e.writeStallCount.Load())
 }
 
+// Pebble reports only the first reason of a stall.
 func TestWritesThatWaitForADeferredCompactionHaltTheEngine(t *testing.T) {
 	t.Parallel()
+	for _, firstReason := range []string{"L0 file count limit exceeded", "memtable count limit reached"} {
+		e := openStallingEngine(t, spaceCheckSize)
+		beginStall := e.options.EventListener.WriteStallBegin
+		e.options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { beginStall(pebble.WriteStallBeginInfo{Reason: firstReason}) }
+		go func() { // It never ends, and the engine cannot be closed.
+			for err := error(nil); err == nil; {
+				err = flushTestKey(e)
+			}
+		}()
+		<-e.halted
+		require.ErrorContains(t, e.haltCause, fullDiskMessage)
+	}
+}
+
+func TestDeferredCompactionDoesNotHaltWritesThatWaitForAFlush(t *testing.T) {
+	t.Parallel()
 	e := openStallingEngine(t, spaceCheckSize)
-	go func() { // It never ends, and the engine cannot be closed.
-		for err := error(nil); err == nil; {
-			err = flushTestKey(e)
-		}
-	}()
-	<-e.halted
-	require.ErrorContains(t, e.haltCause, fullDiskMessage)
+	e.options.EventListener.WriteStallBegin(pebble.WriteStallBeginInfo{Reason: "memtable count limit reached"})
+	output, err := e.compactionFS.Create("/store/output", compactionCategory)
+	require.NoError(t, err)
+	_, err = output.Write([]byte("table"))
+	require.ErrorIs(t, err, errCompactionDeferred)
+	require.False(t, e.compactionFS.hasFailedInStall.Load())
+	require.NoError(t, errors.Join(output.Close(), e.Close()))
 }

@@ -126,7 +126,7 @@ func LockDirectory(options Options, fail func(error)) (*Engine, error) {
 		return nil, fmt.Errorf("lock directory (is another node using it?): %w", err)
 	}
 	e.inventory.engine, e.checkedFS, e.Damage.Wakeup = e, checkedFS{zeroFillingFS{e.FS}, &e.inventory}, wakeup.NewSignal()
-	e.compactionFS.FS = e.checkedFS
+	e.compactionFS.FS, e.compactionFS.isL0Full = e.checkedFS, e.isL0Full
 	e.options = &pebble.Options{
 		FS:     &haltingFS{&observedFS{&e.compactionFS, e.observeError, &e.Reads}, e.haltOnError},
 		Logger: pebbleLogger{options.Logger, e.haltEngine},
@@ -184,12 +184,12 @@ func (e *Engine) newEventListener(logger *slog.Logger) *pebble.EventListener {
 				e.compactionFS.retryTime.Store(nil)
 			}
 		},
-		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) {
 			e.writeStallCount.Add(1)
 			e.compactionFS.hasFailedInStall.Store(false)
-			e.compactionFS.isL0Stalled.Store(strings.HasPrefix(info.Reason, "L0"))
+			e.compactionFS.isWriteStalled.Store(true)
 		},
-		WriteStallEnd:   func() { e.compactionFS.isL0Stalled.Store(false) },
+		WriteStallEnd:   func() { e.compactionFS.isWriteStalled.Store(false) },
 		ManifestCreated: e.inventory.recordManifest,
 		WALCreated:      e.inventory.recordWAL,
 		WALDeleted:      func(info pebble.WALDeleteInfo) { e.inventory.forgetWAL(uint64(info.FileNum)) },
