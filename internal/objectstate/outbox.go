@@ -181,6 +181,22 @@ func ListOutboxBuckets(view statemachine.View) (bucketIDs []uint64, _ error) {
 	return bucketIDs, r.releaseView()
 }
 
+// HasOutboxBacklog reports whether the outbox of the bucket of key has over maxCount changes in the range. It does not close the view.
+func HasOutboxBacklog(view statemachine.View, key keys.RangeKey, maxCount int) (bool, error) {
+	r, err := newViewReader(view)
+	if err != nil {
+		return false, err
+	}
+	bucketID, _, _ := key.ParseObjectKey()
+	changeCount := 0
+	for range r.scanRecords(r.getBucketSpan(bucketID).GetBounds(keys.ColumnOutbox)) {
+		if changeCount++; changeCount > maxCount {
+			break
+		}
+	}
+	return changeCount > maxCount, r.releaseView()
+}
+
 // checkFeedEnabled fails unless bucket, which may be nil, has a feed.
 func (r *reader) checkFeedEnabled(bucket *pb.BucketConfig) error {
 	if bucket.GetFeedId() != 0 {

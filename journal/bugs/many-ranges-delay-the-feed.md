@@ -6,4 +6,8 @@
 
 **Cause.** A round reads the outbox of every range, so the collector waits 2 ms for each between rounds.
 
-**Open.** No fix has been tried. Shown by `TestKnownIssueManyRangesDelayTheFeed`.
+**Fix.** The interval is at most 2 s.
+
+**Rejected.** Reading only the ranges that have requested a round: a cut would need another proof.
+
+**Cost.** While a bucket with over 1,000 ranges changes, each range answers a query every 2 s. **Test.** `TestRoundsOfManyRangesAreFrequent`.

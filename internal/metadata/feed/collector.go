@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// Rounds begin minRoundInterval apart, or intervalPerRange for each range of the bucket if that is longer.
+	// Rounds begin minRoundInterval apart, or intervalPerRange for each range of the bucket if that is longer. A change waits for one
+	// interval and one round, and must appear within 5 s.
 	minRoundInterval = time.Second
+	maxRoundInterval = 2 * time.Second
 	intervalPerRange = 2 * time.Millisecond
 	// failureLogInterval bounds the warnings of all buckets together.
 	failureLogInterval = 10 * time.Second
@@ -90,12 +92,13 @@ func (c *Collector) RequestRound(key keys.RangeKey) {
 	c.tasks.RequestTask(bucketID)
 }
 
-// collectChanges runs one round, and returns when the next may begin.
+// collectChanges reads each outbox once, and returns when the next round may begin.
 func (c *Collector) collectChanges(ctx context.Context, bucketID uint64) {
 	startedAt, r := time.Now(), c.newRound(bucketID)
-	err := r.runRound(ctx)
-	if c.AfterRound != nil {
-		c.AfterRound(bucketID, r.control)
+	err := r.runAndReportRound(ctx)
+	for err == nil && len(r.unreadSpans) > 0 {
+		r = r.newContinuation()
+		err = r.runAndReportRound(ctx)
 	}
 	switch {
 	case err == nil && r.isTruncated:
@@ -110,6 +113,14 @@ func (c *Collector) collectChanges(ctx context.Context, bucketID uint64) {
 			c.Logger.Warn("a round of a change feed failed and will be retried", "bucket_id", fmt.Sprintf("%016x", bucketID), "error", err)
 		})
 	}
-	interval := max(minRoundInterval, intervalPerRange*time.Duration(len(r.spans)))
+	interval := min(max(minRoundInterval, intervalPerRange*time.Duration(len(r.spans))), maxRoundInterval)
 	_ = clock.WaitForDuration(ctx, interval-time.Since(startedAt)) // The task group checks the context.
+}
+
+func (r *round) runAndReportRound(ctx context.Context) error {
+	err := r.runRound(ctx)
+	if r.AfterRound != nil {
+		r.AfterRound(r.bucketID, r.control)
+	}
+	return err
 }

@@ -11,7 +11,7 @@
 //  2. It trims the changes of the last round's segments from the outboxes.
 //  3. It reads all outboxes. Of each key it takes the changes in order, up to the first whose round is not below R.
 //  4. It appends them as segments. The last one ends in a cut if it has read every outbox to its end, and has taken no
-//     change without a round.
+//     change without a round. If a round is full, the next ones read only the keys that it has left.
 //
 // Invariants, which model_test.go checks:
 //

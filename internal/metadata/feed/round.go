@@ -36,6 +36,8 @@ type round struct {
 	bucketID uint64
 	// spans cover the bucket. Each was one range when it was cached.
 	spans []keys.Span
+	// readSpans are those whose outboxes the round reads.
+	readSpans []keys.Span
 	// number is the round that the collector has opened.
 	number uint64
 
@@ -48,6 +50,8 @@ type round struct {
 	appendErr             error
 	// Either of these means that the round ends in no cut.
 	isTruncated, hasUnorderedChange bool
+	// unreadSpans are the parts of readSpans for which the round has had no capacity.
+	unreadSpans []keys.Span
 }
 
 func (c *Collector) newRound(bucketID uint64) *round {
@@ -59,7 +63,15 @@ func (c *Collector) newRound(bucketID uint64) *round {
 		}
 		r.spans, remaining.Start = append(r.spans, span), span.End
 	}
+	r.readSpans = r.spans
 	return r
+}
+
+// newContinuation returns a round that reads only what r has left, so that a backlog of lower keys cannot starve higher ones.
+func (r *round) newContinuation() *round {
+	next := r.newRound(r.bucketID)
+	next.readSpans, next.isTruncated = r.unreadSpans, true
+	return next
 }
 
 func (r *round) runRound(ctx context.Context) error {
@@ -74,7 +86,7 @@ func (r *round) runRound(ctx context.Context) error {
 	if err := r.trimOutboxes(ctx); err != nil {
 		return err
 	}
-	if err := r.visitSpans(ctx, r.readOutboxes); err != nil {
+	if err := visitSpans(ctx, r.readSpans, r.readOutboxes); err != nil {
 		return err
 	}
 	if r.isTruncated || r.hasUnorderedChange {
@@ -89,10 +101,10 @@ func (r *round) runRound(ctx context.Context) error {
 	return r.appendSegment(ctx, cut)
 }
 
-func (r *round) visitSpans(ctx context.Context, visit func(context.Context, keys.Span) error) error {
+func visitSpans(ctx context.Context, spans []keys.Span, visit func(context.Context, keys.Span) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelSpans)
-	for _, span := range r.spans {
+	for _, span := range spans {
 		group.Go(func() error { return visit(ctx, span) })
 	}
 	return group.Wait()
@@ -142,7 +154,7 @@ func (r *round) trimOutboxes(ctx context.Context) error {
 	findIndex := func(key keys.RangeKey) int {
 		return sort.Search(len(records), func(index int) bool { return bytes.Compare(getKey(index), key) >= 0 })
 	}
-	return r.visitSpans(ctx, func(ctx context.Context, span keys.Span) error {
+	return visitSpans(ctx, r.spans, func(ctx context.Context, span keys.Span) error {
 		for index, endIndex := findIndex(span.Start), findIndex(span.End); index < endIndex; {
 			request := &pb.TrimOutbox{Records: records[index:min(endIndex, index+maxTrimCount)]}
 			outcome, err := r.proposeCommand(ctx, getKey(index), &pb.FeedCommand{Operation: &pb.FeedCommand_TrimOutbox{TrimOutbox: request}})
@@ -158,7 +170,7 @@ func (r *round) trimOutboxes(ctx context.Context) error {
 
 // readOutboxes continues at the end that each range has actually read, so it skips no key during splits.
 func (r *round) readOutboxes(ctx context.Context, span keys.Span) error {
-	for page := (&pb.FeedResult{NextKey: span.Start}); span.Contains(page.NextKey) && r.hasCapacity(); {
+	for page := (&pb.FeedResult{NextKey: span.Start}); span.Contains(page.NextKey) && r.hasCapacity(keys.Span{Start: page.NextKey, End: span.End}); {
 		request := &pb.ReadOutbox{EndKey: span.End, Round: r.number, StartSuffix: page.NextSuffix}
 		var err error
 		if page, err = r.client.RunQuery(ctx, page.NextKey, &pb.FeedQuery{Operation: &pb.FeedQuery_ReadOutbox{ReadOutbox: request}}); err != nil {
@@ -171,12 +183,15 @@ func (r *round) readOutboxes(ctx context.Context, span keys.Span) error {
 	return nil
 }
 
-// hasCapacity precedes the read of a page, and truncates the round unless that may happen.
-func (r *round) hasCapacity() bool {
+// hasCapacity precedes the read of the first page of remaining, and truncates the round unless that may happen.
+func (r *round) hasCapacity(remaining keys.Span) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isTruncated = r.takenCount >= maxRoundChangeCount || r.takenSize >= maxRoundSize
-	return !r.isTruncated
+	if r.takenCount < maxRoundChangeCount && r.takenSize < maxRoundSize {
+		return true
+	}
+	r.isTruncated, r.unreadSpans = true, append(r.unreadSpans, remaining)
+	return false
 }
 
 func (r *round) takeChanges(ctx context.Context, page *pb.FeedResult) error {

@@ -37,8 +37,12 @@ func (w *Worker) makeLifecycleJob() job {
 
 // runLifecyclePass is due again after every interval, because versions age without any write.
 func (w *Worker) runLifecyclePass(ctx context.Context, startKey keys.RangeKey) (passResult, error) {
-	filter := &replicationFilter{Worker: w}
-	return passResult{}, w.runSteps(ctx, startKey, filter.filterStep, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
+	filter, pacer := &replicationFilter{Worker: w}, &feedPacer{Worker: w, startKey: startKey}
+	filterStep := func(ctx context.Context, step *objectstate.Step) {
+		filter.filterStep(ctx, step)
+		pacer.paceStep(ctx, step)
+	}
+	return passResult{}, w.runSteps(ctx, startKey, filterStep, func(view statemachine.View, cursor []byte) (objectstate.Step, error) {
 		now := w.options.Cluster.GetReconciledTime()
 		if now == nil {
 			return objectstate.Step{}, errTimeUnreconciled

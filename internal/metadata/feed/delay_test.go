@@ -3,6 +3,7 @@ package feed
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,15 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rangestore/rangestore/internal/keys"
-	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+	"github.com/rangestore/rangestore/internal/pb"
 )
 
 // promisedDelay is the documented delay of a change on a healthy cluster.
 const promisedDelay = 5 * time.Second
 
 // The collector has cached 3,000 ranges of the bucket. One range answers for all of them, and takes no simulated time.
-func TestKnownIssueManyRangesDelayTheFeed(t *testing.T) {
+func TestRoundsOfManyRangesAreFrequent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, objectstatetest.NewStore(t))
 		measureInterval := func(rangeCount int) time.Duration {
@@ -35,30 +36,24 @@ func TestKnownIssueManyRangesDelayTheFeed(t *testing.T) {
 			return time.Since(startedAt)
 		}
 		require.Equal(t, minRoundInterval, measureInterval(10))
-		knownissue.RequireSymptom(t, measureInterval(3000) > promisedDelay, "the rounds of a bucket with 3,000 ranges are more than 5 s apart")
+		require.Less(t, measureInterval(3000), promisedDelay/2, "a change waits for an interval and a round")
 	})
 }
 
-// The writes of the lower keys stand for a lifecycle pass, which fills the outbox faster than rounds empty it.
-// Each round has only roundSize bytes left, so that a small backlog truncates it.
-func TestKnownIssueBacklogOfLowerKeysDelaysAnEarlierChange(t *testing.T) {
+// A round that began at the lowest key again would never reach the manifest while such writes continue.
+func TestTruncatedRoundContinuesAtItsPosition(t *testing.T) {
 	t.Parallel()
-	const manifestID, roundSize, writesPerRound = 0, 1 << 20, 2000
+	const manifestID, laterID, keySize = 0, 1, 1000
 	c := newTestCluster(t, objectstatetest.NewStore(t))
-	c.ApplyRequest(c.makeWrite("manifest", manifestID, c.readControl().Round))
-	for roundIndex := range 3 {
-		var requests []objectstatetest.Request
-		round := c.readControl().Round
-		for index := range writesPerRound {
-			id := 1 + roundIndex*writesPerRound + index
-			requests = append(requests, c.makeWrite(fmt.Sprintf("%01000d", id), id, round))
-		}
-		c.ApplyBatch(requests...)
-		r := c.collector.newRound(testBucketID)
-		r.takenSize = maxRoundSize - roundSize
-		require.NoError(t, r.runRound(t.Context()))
+	round := c.readControl().Round
+	requests := []objectstatetest.Request{c.makeWrite("manifest", manifestID, round)}
+	for index := range maxRoundSize / keySize {
+		requests = append(requests, c.makeWrite(fmt.Sprintf("%0*d", keySize, index), laterID+1+index, round))
 	}
+	c.ApplyBatch(requests...)
+	writeLowestKey := sync.OnceFunc(func() { c.ApplyRequest(c.makeWrite("!", laterID, round)) })
+	c.collector.AfterRound = func(uint64, *pb.FeedControl) { writeLowestKey() }
+	c.collector.collectChanges(t.Context(), testBucketID)
 	ids, _ := c.readFeed(1000)
-	require.Greater(t, len(ids), writesPerRound)
-	knownissue.RequireSymptom(t, !slices.Contains(ids, manifestID), "a change waits for the whole backlog of lower keys, including later changes")
+	require.Equal(t, len(requests)-1, slices.Index(ids, manifestID))
 }
