@@ -17,7 +17,7 @@
 //  4. A recall fences a member and drains its queue before it reads. So it finds every acknowledged part on a member that has
 //     run since the volume opened, or else on one of at least half of the members that the volume had then. volume.RecallAge says when
 //     it accepts fewer. If the volume's record may have been lost, the recall asks every storage node.
-//  5. A recall writes a chunk again unless every member has answered with it.
+//  5. A recall writes a chunk again unless every member has answered with it, or the same command aborts the upload.
 //  6. A range that may have lost commands accepts only a recall, which writes every chunk again if the disks have space. A holder acknowledges nothing
 //     after a recovery.
 //

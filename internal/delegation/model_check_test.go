@@ -27,6 +27,7 @@ const (
 	omitFormerMembers   omission = "a recall ignores former members"
 	omitInitialCount    omission = "a recall accepts a majority of the disks that the record lists now"
 	omitRewrite         omission = "a recall keeps the address of a chunk that a member may lack"
+	omitAbortCheck      omission = "a rejected abort adds the parts of its recall"
 	omitRevokedRewrite  omission = "a recovered range keeps the address of a recalled chunk"
 	omitIDCheck         omission = "a command ends whichever delegation is open"
 	omitChainCheck      omission = "a delegation is granted without its predecessor"
@@ -105,7 +106,9 @@ type modelWrite struct {
 
 type modelRange struct {
 	isClosed, isRevoked, isFloorRaised bool
-	delegation                         uint8
+	// isAborted means that the parts are garbage, whose chunks nobody reads.
+	isAborted  bool
+	delegation uint8
 	// parts has the write of each number, plus 1.
 	parts [2]uint8
 	// volumes has the committed address of each write.
@@ -211,7 +214,7 @@ func (s *modelState) listAcknowledged() (acknowledged writeSet) {
 func (c *modelChecker) checkState(s *modelState) {
 	r := &s.current
 	for index, request := range c.requests {
-		write, isReferenced := s.writes[index], int(r.parts[request.number]) == index+1
+		write, isReferenced := s.writes[index], int(r.parts[request.number]) == index+1 && !r.isAborted
 		switch {
 		case write.phase == phaseRejected && r.applied.hasWrite(index) && !s.isRecovered:
 			c.violation = "a rejected part has taken effect"
@@ -475,6 +478,15 @@ func (c *modelChecker) takeRecallSteps() {
 		c.adoptionCount += min(1, int(s.found))
 		return true
 	})
+	c.takeStep("apply the recall with an abort, and without the rewrite", func(s *modelState) bool {
+		r := &s.current
+		if !s.isRecallReady || r.delegation != s.recalled {
+			return false
+		}
+		c.addParts(r, s.found, namedVolume)
+		r.isClosed, r.isAborted = c.omitted != omitAbortCheck, c.omitted != omitAbortCheck
+		return true
+	})
 }
 
 func (c *modelChecker) takeDiskSteps() {
@@ -645,7 +657,8 @@ func TestModelCheckDetectsOmissions(t *testing.T) {
 		omitPartCheck: otherGateway, omitReadCheck: twoNumbers, omitCloseCheck: twoNumbers, omitSweepCheck: sweeping,
 		omitFirstWriteCheck: repeatedNumber, omitVolumeCheck: twoNumbers, omitEndCheck: twoNumbers, omitFence: twoNumbers,
 		omitMajority: diskFaults, omitInitialCount: widening, omitFormerMembers: diskFaults, omitRewrite: twoNumbers,
-		omitIDCheck: twoNumbers, omitChainCheck: otherGateway, omitCarriedEnd: twoNumbers, omitRevocation: recovery,
+		omitAbortCheck: twoNumbers,
+		omitIDCheck:    twoNumbers, omitChainCheck: otherGateway, omitCarriedEnd: twoNumbers, omitRevocation: recovery,
 		omitRevokedRewrite: recovery, omitLeaseCheck: lostRenewal, omitTombstoneSearch: lostRecord, omitRebuiltSearch: lostRecord,
 	} {
 		t.Run(string(omitted), func(t *testing.T) {

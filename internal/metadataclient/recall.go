@@ -13,8 +13,9 @@ import (
 
 const recallConcurrency = 16
 
-func (c *Client) requestRecall(ctx context.Context, key keys.RangeKey) error {
-	_, err := c.sendRequest(ctx, &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_RECALL, Key: key})
+// requestRecall takes nil, or the encoded abort that waits for the recall. The leader may commit that.
+func (c *Client) requestRecall(ctx context.Context, key keys.RangeKey, abort []byte) error {
+	_, err := c.sendRequest(ctx, &pb.RangeRequest{Kind: pb.RequestKind_REQUEST_KIND_RECALL, Key: key, Body: abort})
 	return err
 }
 
@@ -23,7 +24,7 @@ func (c *Client) recallDelegations(ctx context.Context, delegations [][]byte) er
 	recalls, ctx := errgroup.WithContext(ctx)
 	recalls.SetLimit(recallConcurrency)
 	for _, listed := range delegations {
-		recalls.Go(func() error { return c.requestRecall(ctx, listed[delegation.IDSize:]) })
+		recalls.Go(func() error { return c.requestRecall(ctx, listed[delegation.IDSize:], nil) })
 	}
 	return recalls.Wait()
 }

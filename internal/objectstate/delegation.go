@@ -119,10 +119,13 @@ func (t *transaction) changeDelegation() error {
 		return nil
 	}
 	current := t.getDelegation(t.key)
+	isEnded := current != nil && bytes.Equal(current.Id, change.GetEndedId()) && current.IsRevoked == change.WasRevoked
 	switch {
+	case change.GetRequiresAbort() && (!isEnded || !t.willAbortUpload(current.UploadId)):
+		return errKeyDelegated
 	case current == nil:
 		return nil
-	case bytes.Equal(current.Id, change.GetEndedId()) && current.IsRevoked == change.WasRevoked:
+	case isEnded:
 		return t.endDelegation(current, change)
 	case change.GetIsRecall():
 		t.forbidRenewal(t.key, current) // Otherwise the holder could answer each fence with one.
@@ -132,6 +135,13 @@ func (t *transaction) changeDelegation() error {
 	default:
 		return errKeyDelegated
 	}
+}
+
+// willAbortUpload reports whether the command will abort the open upload with uploadID. It repeats every check of that operation.
+func (t *transaction) willAbortUpload(uploadID []byte) bool {
+	record, err := t.findToken(t.key, t.command.Token, nil, t.now.uptime)
+	return bytes.Equal(t.command.GetAbortUpload().GetUploadId(), uploadID) && record == nil && err == nil &&
+		t.checkBucketWritable(t.getBucket()) == nil && !t.arePartsHeld(uploadID)
 }
 
 // isGranted reports whether current is the delegation that the command may ask for, and does.

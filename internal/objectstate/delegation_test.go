@@ -1,6 +1,7 @@
 package objectstate_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -178,6 +179,28 @@ func TestRejectedCompletionKeepsTheDelegatedParts(t *testing.T) {
 	completion := objectstatetest.NewComplete(makeTime(0), u.uploadID, []*pb.Part{{Number: 3}})
 	require.ErrorIs(t, object.DecodeError(u.applyCommand(completion, u.makeEnd()).Error), object.InvalidPart)
 	u.requireParts()
+}
+
+func TestRecallWithoutARewriteEndsTheDelegationOnlyWithItsUpload(t *testing.T) {
+	u := startDelegatedUpload(t)
+	applyAbort := func(change func(*pb.Command, *pb.DelegationChange)) *pb.Error {
+		abort, end := objectstatetest.NewAbort(makeTime(0), u.uploadID), u.makeEnd()
+		end.IsRecall, end.RequiresAbort = true, true
+		change(abort, end)
+		return u.applyCommand(abort, end).Error
+	}
+	requireDelegated(t, applyAbort(func(abort *pb.Command, _ *pb.DelegationChange) {
+		abort.GetAbortUpload().UploadId = make([]byte, object.IDSize)
+	}))
+	requireDelegated(t, applyAbort(func(abort *pb.Command, _ *pb.DelegationChange) {
+		abort.Token = &pb.RequestToken{Id: make([]byte, object.IDSize), WindowUs: -1}
+	}))
+	requireDelegated(t, applyAbort(func(_ *pb.Command, end *pb.DelegationChange) { end.WasRevoked = true }))
+	requireDelegated(t, u.listParts().Error)
+
+	require.Nil(t, applyAbort(func(*pb.Command, *pb.DelegationChange) {}))
+	require.Empty(t, u.store.DumpRecords(keys.ColumnDelegation, keys.ColumnUpload))
+	require.Len(t, reclaimGarbage(t, u.store, math.MaxInt64), len(u.parts))
 }
 
 func TestDelayedCommandsEndNoLaterDelegation(t *testing.T) {

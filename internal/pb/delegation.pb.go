@@ -133,8 +133,10 @@ type DelegationChange struct {
 	// The delegation that create_upload or commit_part asks for. While the key has it, the command may run.
 	Next *Delegation `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	// The parts were read from the volumes, for a delegation that was revoked or not.
-	IsRecall      bool `protobuf:"varint,4,opt,name=is_recall,json=isRecall,proto3" json:"is_recall,omitempty"`
-	WasRevoked    bool `protobuf:"varint,5,opt,name=was_revoked,json=wasRevoked,proto3" json:"was_revoked,omitempty"`
+	IsRecall   bool `protobuf:"varint,4,opt,name=is_recall,json=isRecall,proto3" json:"is_recall,omitempty"`
+	WasRevoked bool `protobuf:"varint,5,opt,name=was_revoked,json=wasRevoked,proto3" json:"was_revoked,omitempty"`
+	// Members may lack the chunks of the parts. The command changes nothing unless it both ends the delegation and aborts its upload.
+	RequiresAbort bool `protobuf:"varint,6,opt,name=requires_abort,json=requiresAbort,proto3" json:"requires_abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *DelegationChange) GetIsRecall() bool {
 func (x *DelegationChange) GetWasRevoked() bool {
 	if x != nil {
 		return x.WasRevoked
+	}
+	return false
+}
+
+func (x *DelegationChange) GetRequiresAbort() bool {
+	if x != nil {
+		return x.RequiresAbort
 	}
 	return false
 }
@@ -274,14 +283,15 @@ const file_delegation_proto_rawDesc = "" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x05 \x01(\bR\tisRevoked\x12!\n" +
-	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\"\xad\x01\n" +
+	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\"\xd4\x01\n" +
 	"\x10DelegationChange\x12\x19\n" +
 	"\bended_id\x18\x01 \x01(\fR\aendedId\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\fR\x05parts\x12*\n" +
 	"\x04next\x18\x03 \x01(\v2\x16.rangestore.DelegationR\x04next\x12\x1b\n" +
 	"\tis_recall\x18\x04 \x01(\bR\bisRecall\x12\x1f\n" +
 	"\vwas_revoked\x18\x05 \x01(\bR\n" +
-	"wasRevoked\"U\n" +
+	"wasRevoked\x12%\n" +
+	"\x0erequires_abort\x18\x06 \x01(\bR\rrequiresAbort\"U\n" +
 	"\x0fDelegationGrant\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpochB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"

@@ -67,6 +67,7 @@ func (m *DelegationChange) CloneVT() *DelegationChange {
 	r.Next = m.Next.CloneVT()
 	r.IsRecall = m.IsRecall
 	r.WasRevoked = m.WasRevoked
+	r.RequiresAbort = m.RequiresAbort
 	if rhs := m.EndedId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -168,6 +169,9 @@ func (this *DelegationChange) EqualVT(that *DelegationChange) bool {
 		return false
 	}
 	if this.WasRevoked != that.WasRevoked {
+		return false
+	}
+	if this.RequiresAbort != that.RequiresAbort {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -336,6 +340,16 @@ func (m *DelegationChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresAbort {
+		i--
+		if m.RequiresAbort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.WasRevoked {
 		i--
 		if m.WasRevoked {
@@ -487,6 +501,9 @@ func (m *DelegationChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WasRevoked {
+		n += 2
+	}
+	if m.RequiresAbort {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -971,6 +988,26 @@ func (m *DelegationChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasRevoked = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresAbort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresAbort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,7 +94,7 @@ const (
 	RequestKind_REQUEST_KIND_ARCHIVE_BARRIER RequestKind = 5
 	// body is a CopyClaim.
 	RequestKind_REQUEST_KIND_COPY_CLAIM RequestKind = 100
-	// body is empty. The answer is an empty Outcome, once the leader has tried to end the key's delegation.
+	// body is empty, or a Command with abort_upload, which the leader may commit. The answer is an empty Outcome, once the leader has tried to end the key's delegation.
 	RequestKind_REQUEST_KIND_RECALL RequestKind = 661
 	// body is a RaiseFloor. The answer is the Outcome of its command.
 	RequestKind_REQUEST_KIND_RAISE_FLOOR RequestKind = 510

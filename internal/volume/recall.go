@@ -56,8 +56,8 @@ type RecallRequest struct {
 // RecalledChunk is a chunk with a write ID of a delegation.
 type RecalledChunk struct {
 	*pb.RecalledShard
-	// VolumeID is 0 unless every member of that volume has the chunk.
-	VolumeID uint64
+	// VolumeID is SourceVolumeID, where the chunk was found, if every member of that volume has the chunk. Otherwise it is 0.
+	VolumeID, SourceVolumeID uint64
 	// silentAddresses are the nodes of that volume that have not answered.
 	silentAddresses []string
 }
@@ -245,7 +245,7 @@ func (r *volumeRecall) listChunks() (chunks []RecalledChunk) {
 		if r.unacknowledged&(1<<writeID[delegation.IDSize]) != 0 {
 			continue
 		}
-		chunk := RecalledChunk{RecalledShard: shard, silentAddresses: r.silentAddresses}
+		chunk := RecalledChunk{RecalledShard: shard, SourceVolumeID: r.VolumeID, silentAddresses: r.silentAddresses}
 		if r.memberCount > 0 && r.copyCounts[writeID] == r.memberCount {
 			chunk.VolumeID = r.VolumeID
 		}

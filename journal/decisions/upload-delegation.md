@@ -87,7 +87,7 @@ The default `min-part-size` of 5 MiB allows no small part but the last, so a def
   Now no volume under 3 copies is named, and without a full history a recall needs an answer from every node until `repair-delay`. So after a power loss of the site with a dead storage node, the uploads that were
   open wait that long. An old image and a restart look alike, and we chose the wait, [wrongly](#absent-members-after-a-restart).
 - **A recall that cannot end stops every reference scan,** and with it drains and decommissions. The same check found two causes: two nodes of a volume that stay away after a power loss, and full disks, which refuse the rewrite.
-  The first now ends after `commit-floor`. The second ends after `repair-delay`, once every current member has the chunks. An abort still waits for that, although it needs no bytes; a recall that only fences and aborts was not built.
+  The first now ends after `commit-floor`. The second ends after `repair-delay`, once every current member has the chunks. An abort needs no bytes, and [no longer waits](../bugs/abort-of-a-delegated-upload-needed-space.md).
 - **After `recover` without one storage node, an open upload could not complete for `repair-delay`.** Two older recovery tests failed on that wait, and only the whole suite showed it. A recovery already
   gives up the last seconds of writes, so it now ends the wait. A part is then lost only if every remaining disk is an old image.
 - **A demoted bucket acknowledged a part.** We had meant to document that a holder notices a role or a quota up to 2 s late. The switchover test failed on it, rightly.

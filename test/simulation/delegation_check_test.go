@@ -118,8 +118,8 @@ func (r *rollback) fillDisk(m *machine) {
 	m.disk.storage.SetCapacity((capacity - available) * 100 / 96)
 }
 
-func TestKnownIssueAbortOfADelegatedUploadNeedsSpace(t *testing.T) {
-	r := startRollback(t, smallTopologySeed, useLongDelays)
+// startUploadOnFullDisks returns an upload whose recall has to write its chunks again, and finds no space.
+func (r *rollback) startUploadOnFullDisks() *delegatedUpload {
 	r.network.blockedMethod.Store(uint32(volume.RecallShards.ID))
 	u, members, _ := r.startLocatedUpload()
 	for _, m := range r.storageMachines {
@@ -128,18 +128,37 @@ func TestKnownIssueAbortOfADelegatedUploadNeedsSpace(t *testing.T) {
 	r.stopMachines(members[slices.IndexFunc(members, func(m *machine) bool { return m != r.storageMachines[otherIndex] })])
 	r.waitForCheck("writes_failing")
 	r.network.blockedMethod.Store(0)
+	return u
+}
 
+func TestAbortOfADelegatedUploadNeedsNoSpace(t *testing.T) {
+	r := startRollback(t, smallTopologySeed, useLongDelays)
+	u := r.startUploadOnFullDisks()
 	abort := u.completion
 	abort.Kind = history.AbortUpload
 	ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
 	defer cancel()
 	response := r.client.SendOnce(ctx, otherIndex, abort, nil).Response
-	knownissue.RequireSymptom(t, !response.IsDefinitive(), "a recall that must write its chunks again waits for space")
+	require.True(t, response.IsSuccess(), "%+v", response)
+	listing := &pb.GetParts{ContentId: u.decodeUploadID(), MaxParts: 10, RequireUpload: true}
+	_, err := r.admin.Metadata.Query(t.Context(), u.getRangeKey(), &pb.Query{Operation: &pb.Query_GetParts{GetParts: listing}})
+	require.ErrorIs(t, err, object.NoSuchUpload)
+}
+
+func TestKnownIssueRecallOfADelegatedUploadNeedsSpace(t *testing.T) {
+	r := startRollback(t, smallTopologySeed, useLongDelays)
+	u := r.startUploadOnFullDisks()
+	ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
+	defer cancel()
+	listing := &pb.Query{Operation: &pb.Query_GetParts{GetParts: &pb.GetParts{ContentId: u.decodeUploadID(), MaxParts: 10}}}
+	_, err := r.admin.Metadata.Query(ctx, u.getRangeKey(), listing)
+	knownissue.RequireSymptom(t, err != nil, "a recall that must write its chunks again waits for space")
 
 	for _, m := range r.storageMachines {
 		m.disk.storage.SetCapacity(1 << 40)
 	}
-	// The first attempt can have committed since its timeout.
-	response = r.sendThrough(otherIndex, abort)
-	require.True(t, response.IsSuccess() || response.Code == "NoSuchUpload", "%+v", response)
+	r.waitUntil(func() error {
+		_, err := r.admin.Metadata.Query(t.Context(), u.getRangeKey(), listing)
+		return err
+	})
 }

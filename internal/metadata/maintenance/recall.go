@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/delegation"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
@@ -60,14 +62,14 @@ func (w *Worker) runRecallPass(ctx context.Context, startKey keys.RangeKey) (pas
 	var recalls errgroup.Group
 	recalls.SetLimit(recallsPerPass)
 	for _, key := range dueKeys {
-		recalls.Go(func() error { return w.RecallDelegation(ctx, key) })
+		recalls.Go(func() error { return w.RecallDelegation(ctx, key, nil) })
 	}
 	return result, errors.Join(err, recalls.Wait())
 }
 
 // RecallDelegation ends the delegation that key has in the leader's applied state. If the holder has renewed it meanwhile, the next
-// call succeeds.
-func (w *Worker) RecallDelegation(ctx context.Context, key keys.RangeKey) error {
+// call succeeds. encodedAbort is empty, or a command that waits for the recall, and that its sender repeats afterward.
+func (w *Worker) RecallDelegation(ctx context.Context, key keys.RangeKey, encodedAbort []byte) error {
 	var record *pb.Delegation
 	err := w.readRange(key, func(view statemachine.View) (err error) {
 		record, err = objectstate.ReadDelegation(view, key)
@@ -75,6 +77,11 @@ func (w *Worker) RecallDelegation(ctx context.Context, key keys.RangeKey) error 
 	})
 	if err != nil || record == nil {
 		return err
+	}
+	if abort := new(pb.Command); abort.UnmarshalVT(encodedAbort) == nil && bytes.Equal(abort.GetAbortUpload().GetUploadId(), record.UploadId) {
+		if err := w.abortDelegatedUpload(ctx, key, record, abort); !errors.Is(err, object.KeyDelegated) {
+			return err
+		}
 	}
 	// A caller that shares the failure of a canceled one retries.
 	_, err, _ = w.recalls.Do(string(record.Id), func() (any, error) {
@@ -90,18 +97,42 @@ func (w *Worker) RecallDelegation(ctx context.Context, key keys.RangeKey) error 
 	return err
 }
 
+// abortDelegatedUpload ends the delegation of record with abort. It writes no chunk again, so it works on full disks.
+// It returns object.KeyDelegated if apply would not have aborted the upload.
+func (w *Worker) abortDelegatedUpload(ctx context.Context, key keys.RangeKey, record *pb.Delegation, abort *pb.Command) error {
+	chunks, err := w.collectChunks(ctx, record)
+	if err != nil {
+		return fmt.Errorf("recall the parts of upload %x of key %s: %w", record.UploadId, key, err)
+	}
+	for index := range chunks {
+		chunks[index].VolumeID = chunks[index].SourceVolumeID
+	}
+	abort.Delegation = &pb.DelegationChange{EndedId: record.Id, IsRecall: true, WasRevoked: record.IsRevoked, RequiresAbort: true}
+	if abort.Delegation.Parts, err = w.listParts(chunks); err != nil {
+		return err
+	}
+	// The gateway may not know of the cluster version yet.
+	abort.RequiredVersion = max(abort.RequiredVersion, clusterversion.Version6)
+	return w.proposeCommand(ctx, key, abort)
+}
+
 // recallParts returns pb.DelegationChange.parts. Every member of a listed part's volume has synced it.
 func (w *Worker) recallParts(ctx context.Context, record *pb.Delegation) (parts []byte, err error) {
-	clusterKey := w.options.GetKey()
-	if clusterKey == nil {
-		return nil, object.NewError(object.ServiceUnavailable, "the node has not received the cluster key yet")
-	}
 	chunks, err := w.collectChunks(ctx, record)
 	if err != nil {
 		return nil, err
 	}
 	if err := w.secureChunks(ctx, record, chunks); err != nil {
 		return nil, err
+	}
+	return w.listParts(chunks)
+}
+
+// listParts encodes chunks as pb.DelegationChange.parts.
+func (w *Worker) listParts(chunks []volume.RecalledChunk) (parts []byte, _ error) {
+	clusterKey := w.options.GetKey()
+	if clusterKey == nil {
+		return nil, object.NewError(object.ServiceUnavailable, "the node has not received the cluster key yet")
 	}
 	for _, chunk := range chunks {
 		writeID := chunk.Header.Chunk.WriteId
