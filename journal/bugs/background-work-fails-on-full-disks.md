@@ -21,6 +21,7 @@
 **Cause.** The storage engine reports only the first reason of a write stall. The node exits only if that reason is level 0, and not if it is the memtables.
 
 **Fix.** The engine ignores the reason. A compaction that begins during a stall reads the number of sublevels itself.
+With only that, the tester's case resumed, but stayed at 154 of 200 sublevels. So compactions keep the smaller reserve until level 0 is half empty.
 
 **Rejected.** Treating every stall as one of level 0: a compaction could then take the space of the flush for which the writes wait.
 

@@ -17,7 +17,7 @@ const (
 	// A compaction checks the free space after each spaceCheckSize bytes. compactionReserveSize covers the WAL, a flush and a restart.
 	spaceCheckSize        = 1 << 20
 	compactionReserveSize = minOpenSpace + 16*spaceCheckSize
-	// stalledReserveSize applies instead while writes wait for a compaction, because the engine halts if that fails.
+	// stalledReserveSize applies instead once writes wait for a compaction, because the engine halts if that fails.
 	stalledReserveSize   = 16 * spaceCheckSize
 	compactionRetryDelay = 2 * time.Second
 )
@@ -29,9 +29,11 @@ type compactionFS struct {
 	vfs.FS
 	// retryTime is set from a failure until a compaction has written its outputs. Pebble would retry one of L0 without a delay.
 	retryTime atomic.Pointer[time.Time]
-	// While isWriteStalled, writes wait for a compaction if isL0Full. Pebble reports only the first reason of a stall.
+	// While isWriteStalled, writes wait for a compaction if getL0Fill returns at least 1. Pebble reports only the first reason of a stall.
 	isWriteStalled atomic.Bool
-	isL0Full       func() bool
+	getL0Fill      func() float64
+	// isL0Draining is set from such a wait until L0 is half empty, because the next few flushes would stall writes again.
+	isL0Draining atomic.Bool
 	// hasFailedInStall means that an output that was created in the current stall did not fit.
 	hasFailedInStall atomic.Bool
 }
@@ -43,7 +45,13 @@ func (c *compactionFS) Create(path string, category vfs.DiskWriteCategory) (vfs.
 	if retryTime := c.retryTime.Load(); retryTime != nil {
 		time.Sleep(time.Until(*retryTime))
 	}
-	file := &compactionFile{fs: c, directory: c.PathDir(path), isStalled: c.isWriteStalled.Load() && c.isL0Full()}
+	file := &compactionFile{fs: c, directory: c.PathDir(path)}
+	if isWriteStalled := c.isWriteStalled.Load(); isWriteStalled || c.isL0Draining.Load() {
+		fill := c.getL0Fill()
+		file.isStalled = isWriteStalled && fill >= 1
+		file.isDraining = file.isStalled || c.isL0Draining.Load() && fill > 0.5
+		c.isL0Draining.Store(file.isDraining)
+	}
 	var err error
 	if file.File, err = c.FS.Create(path, category); err != nil {
 		return nil, file.convertError(err)
@@ -63,9 +71,12 @@ func (f *compactionFile) convertError(err error) error {
 	return errCompactionDeferred
 }
 
-// isL0Full takes Pebble's mutex, which the callbacks of its events hold.
-func (e *Engine) isL0Full() bool {
-	return e.isOpen.Load() && int(e.DB.Metrics().Levels[0].Sublevels) >= e.options.L0StopWritesThreshold
+// getL0Fill returns the sublevels of L0 as a fraction of those that stall writes. It takes Pebble's mutex, which event callbacks hold.
+func (e *Engine) getL0Fill() float64 {
+	if !e.isOpen.Load() {
+		return 0
+	}
+	return float64(e.DB.Metrics().Levels[0].Sublevels) / float64(e.options.L0StopWritesThreshold)
 }
 
 // failIfStalledForSpace stops a store whose writes wait for a compaction that does not fit.
@@ -79,8 +90,8 @@ type compactionFile struct {
 	vfs.File
 	fs        *compactionFS
 	directory string
-	// isStalled means that writes waited for a compaction when the file was created.
-	isStalled bool
+	// isStalled means that writes waited for a compaction when the file was created. isDraining is isL0Draining at that time.
+	isStalled, isDraining bool
 	// permittedSize is the number of bytes until the next check.
 	permittedSize int
 }
@@ -88,7 +99,7 @@ type compactionFile struct {
 func (f *compactionFile) Write(content []byte) (int, error) {
 	if f.permittedSize -= len(content); f.permittedSize < 0 {
 		reserveSize := uint64(compactionReserveSize)
-		if f.isStalled {
+		if f.isDraining {
 			reserveSize = stalledReserveSize
 		}
 		if usage, err := f.fs.GetDiskUsage(f.directory); err == nil && usage.AvailBytes < reserveSize {

@@ -120,3 +120,19 @@ func TestDeferredCompactionDoesNotHaltWritesThatWaitForAFlush(t *testing.T) {
 	require.False(t, e.compactionFS.hasFailedInStall.Load())
 	require.NoError(t, errors.Join(output.Close(), e.Close()))
 }
+
+func TestCompactionsKeepTheSmallReserveUntilL0IsHalfEmpty(t *testing.T) {
+	t.Parallel()
+	c := &compactionFS{FS: enginetest.UsageFS{FS: vfs.NewMem(), AvailableBytes: minOpenSpace}}
+	writeOutput := func(isWriteStalled bool, l0Fill float64) error {
+		c.isWriteStalled.Store(isWriteStalled)
+		c.getL0Fill = func() float64 { return l0Fill }
+		output, err := c.Create("/output", compactionCategory)
+		require.NoError(t, err)
+		_, err = output.Write([]byte("table"))
+		return errors.Join(err, output.Close())
+	}
+	require.NoError(t, writeOutput(true, 1))
+	require.NoError(t, writeOutput(false, 0.9))
+	require.ErrorIs(t, writeOutput(false, 0.5), errCompactionDeferred)
+}

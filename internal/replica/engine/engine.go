@@ -126,7 +126,7 @@ func LockDirectory(options Options, fail func(error)) (*Engine, error) {
 		return nil, fmt.Errorf("lock directory (is another node using it?): %w", err)
 	}
 	e.inventory.engine, e.checkedFS, e.Damage.Wakeup = e, checkedFS{zeroFillingFS{e.FS}, &e.inventory}, wakeup.NewSignal()
-	e.compactionFS.FS, e.compactionFS.isL0Full = e.checkedFS, e.isL0Full
+	e.compactionFS.FS, e.compactionFS.getL0Fill = e.checkedFS, e.getL0Fill
 	e.options = &pebble.Options{
 		FS:     &haltingFS{&observedFS{&e.compactionFS, e.observeError, &e.Reads}, e.haltOnError},
 		Logger: pebbleLogger{options.Logger, e.haltEngine},
