@@ -39,8 +39,8 @@ With only that, the tester's case resumed, but stayed at 154 of 200 sublevels. S
 
 **Symptom.** Deleted data is then not reclaimed.
 
-**Cause.** Not traced. Probably the archive cannot be written.
+**Cause.** A chunk is deleted only once the record that permits it is archived (`withholdUnarchivedDeletions`). Otherwise `recover` could restore a reference to deleted bytes.
+The archive needs two nodes with a disk under 99.9% full. The test confirms this: 4 MiB on two other nodes lets the third reclaim its space.
 
-**Open.** No fix has been tried.
-
-The stall of sweeps was seen, but has no reproduction and no traced cause, so it has no test.
+**Open.** Deleting without the archive would give up that guarantee. A reserve file on each disk, released for the archive, would help once against foreign files, but whatever has filled the disk can take that space too.
+It would also add a file to the stored format, and was not built. Shown by `TestKnownIssueDeletionFreesNothingWithoutSpaceForTheArchive`.
