@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"io"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,46 @@ func TestRetryGetsItsOutcomeWhileStorageDisksAreFull(t *testing.T) {
 	require.Equal(t, []string{versionID, uploadID}, []string{retriedVersionID, retriedUploadID})
 	_, err := g.CreateUpload(t.Context(), &CreateUploadRequest{Caller: Caller{ClientToken: "other"}, ObjectName: testName})
 	require.ErrorIs(t, err, object.StorageFull)
+}
+
+func TestRetryWithABodyGetsItsOutcomeWhileStorageDisksAreFull(t *testing.T) {
+	// The write of the last size is refused before the end of its body.
+	for _, size := range []int{1000, 300_000, 3 << 20, 10*object.ChunkSize + 1} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			c, g := newFakeCluster(t)
+			uploadID, err := g.CreateUpload(t.Context(), &CreateUploadRequest{ObjectName: testName})
+			require.NoError(t, err)
+			data := generateBytes(size)
+			putObject := func() (VersionResult, error) {
+				return g.PutObject(t.Context(), &PutObjectRequest{Caller: testCaller, ObjectName: testName, Body: makeBody(data)})
+			}
+			uploadPart := func() (StoredPart, error) {
+				name := UploadName{ObjectName: testName, UploadID: uploadID}
+				return g.UploadPart(t.Context(), &UploadPartRequest{Caller: testCaller, UploadName: name, PartNumber: 1, Body: makeBody(data)})
+			}
+			version, err := putObject()
+			require.NoError(t, err)
+			part, err := uploadPart()
+			require.NoError(t, err)
+
+			c.areDisksFull = true
+			retriedVersion, err := putObject()
+			require.NoError(t, err)
+			require.Equal(t, version.VersionID, retriedVersion.VersionID)
+			retriedPart, err := uploadPart()
+			require.NoError(t, err)
+			require.Equal(t, part.MD5, retriedPart.MD5)
+
+			for _, offset := range []int{0, size - 1} {
+				data[offset]++
+				_, err = putObject()
+				require.ErrorIs(t, err, object.IdempotentParameterMismatch)
+				_, err = uploadPart()
+				require.ErrorIs(t, err, object.IdempotentParameterMismatch)
+				data[offset]--
+			}
+		})
+	}
 }
 
 func TestUnreadableChunkIsReportedWithItsOwner(t *testing.T) {

@@ -4,7 +4,8 @@
 
 **Cause.** The gateway refuses a write for lack of space before it proposes the command, and only the range knows the outcome.
 
-**Fix.** After `StorageFull`, as after `NoSuchBucket`, the gateway looks the token up, and compares the body with the record. A large body that was refused before its end has no digest to compare, so its retry gets 503.
+**Fix.** After `StorageFull`, as after `NoSuchBucket`, the gateway looks the token up, and compares the body with the record.
+That left [larger bodies](large-retry-gets-503-on-full-disks.md).
 
 **Cost.** Up to two queries for each write with a token that is refused for space.
 

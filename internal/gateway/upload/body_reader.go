@@ -16,17 +16,24 @@ import (
 // MaxUnreservedSize is the largest body that counts as memory of its connection.
 const MaxUnreservedSize = 8 << 10
 
+// bodyProgress is what another bodyReader needs to continue a body.
+type bodyProgress struct {
+	// readSize counts the bytes so far, and digestedSize those that were passed to startHashing.
+	readSize, digestedSize int64
+	// hasEnded means that the reader has returned io.EOF.
+	hasEnded bool
+	// digests is zero until getDigester.
+	digests digester
+}
+
 // bodyReader cuts a body into chunks, and checks its size.
 type bodyReader struct {
 	writer *Writer
 	body   Body
-	// readSize counts the bytes so far, and hasEnded means that the reader has returned io.EOF.
-	readSize int64
-	hasEnded bool
+	bodyProgress
 	// isSlow means that the previous chunk was spooled, and that the next would be too.
 	isSlow bool
-	// digests is zero until getDigester. lastHashing adds the previous chunk to it.
-	digests     digester
+	// lastHashing adds the previous chunk to digests.
 	lastHashing *hashTask
 	// probe receives the byte that shows a body to be longer than declared.
 	probe [1]byte
@@ -42,7 +49,7 @@ func (r *bodyReader) getDigester() digester {
 // startHashing adds the last result of readChunk to the digester.
 func (r *bodyReader) startHashing(chunk *buffer.Buffer) *hashTask {
 	r.lastHashing = r.writer.hasher.startTask(r.getDigester(), chunk, r.lastHashing)
-	r.digests.hashedSize = 0
+	r.digests.hashedSize, r.digestedSize = 0, r.digestedSize+int64(len(chunk.Bytes))
 	return r.lastHashing
 }
 

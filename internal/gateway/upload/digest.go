@@ -39,24 +39,27 @@ func (w *partWrite) setDigests(bodyMD5 []byte, sum hash.Hash) error {
 	return nil
 }
 
-// saveBodyState records in body what ComputeStoredMD5 needs of a write that has failed.
+// saveBodyState records in body what ComputeStoredMD5 needs of a write that has failed, and whose hash tasks have ended.
 func (w *partWrite) saveBodyState(body *Body) {
-	body.isRead, body.storedMD5 = w.reader.readSize > 0 || w.reader.hasEnded, bytes.Clone(w.part.Md5)
+	body.progress, body.storedMD5 = new(w.reader.bodyProgress), bytes.Clone(w.part.Md5)
 }
 
 // ComputeStoredMD5 returns the MD5 that a part with the body of request has.
-// It reads the body, unless a failed write has.
+// It reads the bytes that a failed write has not.
 func (writer *Writer) ComputeStoredMD5(request *Request) ([]byte, error) {
 	body := &request.Body
-	if body.isRead {
-		if body.storedMD5 == nil {
-			return nil, object.NewError(object.ServiceUnavailable,
-				"the write of key %q was refused before the digest of its body was computed", request.Key)
-		}
+	if body.storedMD5 != nil {
 		return body.storedMD5, nil
 	}
 	w := &partWrite{request: *request, reader: bodyReader{writer: writer, body: *body}}
-	digests, block := newDigester(body.ChecksumAlgorithm), buffer.GetBuffer(MaxUnreservedSize)
+	if body.progress != nil {
+		w.reader.bodyProgress = *body.progress
+	}
+	if w.reader.digestedSize != w.reader.readSize {
+		return nil, object.NewError(object.ServiceUnavailable,
+			"the write of key %q was refused before the digest of its body was computed", request.Key)
+	}
+	digests, block := w.reader.getDigester(), buffer.GetBuffer(MaxUnreservedSize)
 	defer block.Release()
 	for !w.reader.hasEnded {
 		count, err := w.reader.readBytes(block.Bytes)

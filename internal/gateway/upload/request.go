@@ -69,10 +69,9 @@ type Body struct {
 	// Trailer, unless nil, supplies the expected checksum in place of ExpectedChecksum.
 	Trailer ChecksumTrailer
 
-	// isRead means that a failed write has read from Reader. storedMD5 is the MD5 of its part, or nil if it has
-	// failed earlier.
-	isRead    bool
+	// These are the state of a failed write: the MD5 of its part, or nil if it has failed earlier, and how far it has read.
 	storedMD5 []byte
+	progress  *bodyProgress
 }
 
 // ChecksumTrailer is a checksum that follows the body.
