@@ -34,7 +34,8 @@ func (c *call) putObjectACL() error {
 	err := c.checkOwnerACL()
 	if err == nil {
 		err = c.server.gateway.ConfirmObjectACL(c.Context, c.getCaller(), c.getVersionName(), func() error {
-			_, err := c.headVersion()
+			// A recorded outcome can replace this error, so the response gets no header about it.
+			_, err := c.readVersionMetadata()
 			return err
 		})
 	}

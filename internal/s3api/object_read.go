@@ -86,9 +86,14 @@ func (c *call) readObject(request *gateway.GetObjectRequest) (gateway.ObjectResu
 	return c.server.gateway.GetObject(c.Context, request)
 }
 
-// headVersion reads the metadata of the version that the request names, which needs no customer key.
+// readVersionMetadata reads the version that the request names, which needs no customer key.
+func (c *call) readVersionMetadata() (gateway.ObjectResult, error) {
+	return c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName(), IgnoresEncryption: true})
+}
+
+// headVersion is readVersionMetadata with the response headers of a failed read.
 func (c *call) headVersion() (gateway.ObjectResult, error) {
-	result, err := c.server.gateway.HeadObject(c.Context, &gateway.GetObjectRequest{VersionName: c.getVersionName(), IgnoresEncryption: true})
+	result, err := c.readVersionMetadata()
 	if err != nil {
 		return result, c.describeReadError(result, err)
 	}

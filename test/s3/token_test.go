@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -52,6 +53,18 @@ func TestSDKRetryAfterLostResponseAppliesOnce(t *testing.T) {
 	other := new(*f.bucket + "-other")
 	f.requireSuccess(f.writer.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: other}, dropFirstResponse))
 	f.requireSuccess(f.writer.DeleteBucket(f.ctx, &s3.DeleteBucketInput{Bucket: other}, dropFirstResponse))
+}
+
+func TestRetryOfAnObjectACLHasNoHeadersOfALaterDeleteMarker(t *testing.T) {
+	f := newFixture(t, versionedBucket)
+	f.putObject("key", "a")
+	input := &s3.PutObjectAclInput{Bucket: f.bucket, Key: new("key"), ACL: types.ObjectCannedACLPrivate}
+	f.requireSuccess(f.writer.PutObjectAcl(f.ctx, input, withToken("acl")))
+	f.deleteObject("key", nil)
+	output, err := f.reader.PutObjectAcl(f.ctx, input, withToken("acl"))
+	require.NoError(t, err)
+	header := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header
+	require.Empty(t, header.Get("x-amz-delete-marker")+header.Get("x-amz-version-id"))
 }
 
 func TestClientTokenKeepsItsOutcomeAcrossGatewaysAndSplits(t *testing.T) {
