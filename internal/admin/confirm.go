@@ -49,6 +49,9 @@ func (c *Client) ConfirmDisks(ctx context.Context, node string, options ConfirmO
 			probes = c.probeFrom(ctx, append(listAddresses(probes), target.address))
 		}
 	}
+	if !hasResponsiveNode(probes) {
+		return result, fmt.Errorf("no disk was confirmed, because %w", errNoResponsiveNode)
+	}
 	if !hasInitializedNode(probes) {
 		return result, errors.New("no disk was confirmed, because the metadata nodes that answer are empty")
 	}

@@ -47,6 +47,10 @@ func (p probe) hasObstacle() bool {
 	return p.status.GetBootBlockReason() != pb.BootBlockReason_BOOT_BLOCK_REASON_NONE
 }
 
+func hasResponsiveNode(probes []probe) bool {
+	return slices.ContainsFunc(probes, func(result probe) bool { return !result.isUnresponsive() })
+}
+
 func hasInitializedNode(probes []probe) bool {
 	return slices.ContainsFunc(probes, func(result probe) bool { return result.status.GetIsInitialized() })
 }
@@ -63,12 +67,16 @@ func (e MissingControllerError) Error() string {
 	return e.Summary + "; `rangestore status` names the cause"
 }
 
+var errNoResponsiveNode = MissingControllerError{"no metadata node answers any more"}
+
 func describeMissingController(probes []probe) error {
 	switch {
 	case isNewCluster(probes):
 		return errors.New("the metadata nodes belong to no cluster; a new cluster needs `rangestore init`")
 	case hasInitializedNode(probes):
 		return MissingControllerError{fmt.Sprintf("no controller answered within %s: the system range has no quorum", ControllerTimeout)}
+	case !hasResponsiveNode(probes):
+		return errNoResponsiveNode
 	default:
 		return MissingControllerError{"the metadata nodes that answer are empty, but others may hold a cluster"}
 	}

@@ -39,6 +39,11 @@ func makeProbes(states string, roles ...pb.ReplicaRole) (probes []probe) {
 	return probes
 }
 
+func TestSilentNodesAreNotCalledEmpty(t *testing.T) {
+	require.ErrorContains(t, describeMissingController(makeProbes("sss")), "no metadata node answers")
+	require.ErrorContains(t, describeMissingController(makeProbes("sse")), "are empty")
+}
+
 func TestCommandsAreAdvisedOnlyWhereTheyHelp(t *testing.T) {
 	const voter = pb.ReplicaRole_REPLICA_ROLE_VOTER
 	const incoming, outgoing = pb.ReplicaRole_REPLICA_ROLE_INCOMING_VOTER, pb.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER
