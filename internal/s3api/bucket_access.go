@@ -75,9 +75,10 @@ func (c *call) loadBucketAccess(name string) (*authorization.Bucket, error) {
 	}
 	var bucket *authorization.Bucket
 	compileBucket := func() { bucket, err = authorization.NewBucket(record) }
-	if record.Access.GetPolicy() == nil {
+	// The keys of a tenant take turns, so one that keeps replacing the policy does not delay the others' requests.
+	if owner := admission.MakeOwner(c.getCallerTenant(), c.identity.AccessKey.GetId()); record.Access.GetPolicy() == nil {
 		compileBucket()
-	} else if err := c.server.evaluations.RunWork(ctx, admission.GetOwner(ctx), compileBucket); err != nil {
+	} else if err := c.server.evaluations.RunWork(ctx, owner, compileBucket); err != nil {
 		return nil, err
 	}
 	if err == nil {

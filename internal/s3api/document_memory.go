@@ -41,7 +41,7 @@ func estimateParsedSize(content []byte) int64 {
 	return int64(2*len(content) + parsedTagSize*min(tagCount, 2*maxXMLElementCount))
 }
 
-// waitForDocumentMemory is chargeDocumentMemory for a large body or an IAM listing. The call may then wait for an unavailable range, so it takes
+// waitForDocumentMemory is chargeDocumentMemory for a large body, or a read with a large result. The call may then wait for an unavailable range, so it takes
 // no slot that other tenants could wait for.
 func (c *call) waitForDocumentMemory(size int64) error {
 	deadline, interval := time.Now().Add(largeBodyTimeout), minPollInterval
@@ -82,5 +82,6 @@ func (c *call) chargeResponse() error {
 func (c *call) releaseDocumentMemory() {
 	if c.chargedSize > 0 {
 		c.server.documentMemory.AddSize(admission.GetOwner(c.Context), -c.chargedSize)
+		c.chargedSize = 0
 	}
 }

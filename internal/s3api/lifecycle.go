@@ -53,8 +53,13 @@ func (c *call) deleteLifecycle() error {
 }
 
 func (c *call) getLifecycle() error {
+	// The size of the rules is unknown before the read. This also bounds the tenant's results that wait in the system range's leader.
+	const maxResultSize = 2 * maxDocumentSize
+	if err := c.waitForDocumentMemory(maxResultSize); err != nil {
+		return err
+	}
 	lifecycle, err := c.server.gateway.GetBucketLifecycle(c.Context, c.bucket)
-	if err != nil {
+	if c.releaseDocumentMemory(); err != nil {
 		return err
 	}
 	if len(lifecycle.GetRules()) == 0 {

@@ -261,3 +261,16 @@ func TestOnlyCostlyEvaluationsWaitForTheirTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestLifecycleIsReadOnlyWithinTheTenantsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, owner := newLocalServer(t, Options{}), admission.MakeOwner("bucket", "bucket")
+		readLifecycle := func() string {
+			return serveLocalRequest(t.Context(), t, server, "root", "GET /bucket?lifecycle", "").body.String()
+		}
+		require.Contains(t, readLifecycle(), "NoSuchLifecycleConfiguration")
+		require.Zero(t, server.documentMemory.GetSize())
+		server.documentMemory.AddSize(owner, documentMemorySize-maxDocumentSize)
+		require.Contains(t, readLifecycle(), "SlowDown")
+	})
+}

@@ -43,3 +43,15 @@ names the quota that it was measured against, and every change copies the accoun
 its configuration as one record, and would rewrite it all the same.
 
 **Test.** `TestLargeLifecycleIsSentToFewRangesAtOnce`.
+
+## Reads of large lifecycle rules could replace the controller
+
+**Found by** a flood of each kind of request, after the fixes above.
+
+**Symptom.** 256 clients that read 4 MB of rules stalled the leader of the system range, and the controller changed in one of two runs.
+
+**Cause.** Such a read cost as much as any lookup, so nothing bounded the results that the leader held. This is inferred: no profile was taken.
+
+**Fix.** The read reserves 8 MiB in its tenant's share at the gateway, so about 11 run at a time.
+
+**Test.** `TestLifecycleIsReadOnlyWithinTheTenantsShare`.
