@@ -27,6 +27,8 @@ The sweep retires the emptied volume, which counts as remaining until then.
 
 **Rejected.** A new snapshot of each affected range: it reads the range, and does not cover the blobs of ranges that have split or diverged.
 
-**Cost.** A conversion takes at least 30 s. One node copies the blobs, one at a time, for 5 s of each pass, which is slow for a large archive.
+**Cost.** A conversion takes at least 30 s. A partly written blob keeps its volume until the collector deletes it, after 15 minutes.
+`TestConversionKeepsShardsUnderFaults` waits for the next conversion before a fault, so it is slower. Most seeds took about 3 minutes, but one was still injecting faults after 8; that was not traced.
+One node copies the blobs, one at a time, for 5 s of each pass, which is slow for a large archive.
 
 **Tests.** `TestConversionMovesBlobsOnceTheirCopiesAreDurable`, `TestConversionLastsUntilTheArchiveVolumesAreRetired`.
