@@ -60,6 +60,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Useful throughput at 2 to 10 times the capacity](decisions/overload-goodput.md)
 - [Refusing new connections under overload](decisions/overload-refusals.md)
 - [Telling a stall of the storage nodes from an overload](decisions/admission-around-stalls.md)
+- [Bounding each tenant in the controller](decisions/tenants-in-the-controller.md)
 - [Keeping overload from starting elections and repairs](decisions/liveness-under-overload.md)
 - [Serving with a low limit of file descriptors](decisions/descriptor-limit.md)
 - [Excluding slow nodes and disks](decisions/slow-nodes.md)
@@ -122,6 +123,7 @@ The entries call the nightly backup benchmark the *main job*. Their independent 
 - [Replacing a member when no survivor is known to be complete](decisions/unchecked-members.md)
 - [Why waiting for comparisons of disks was not enough](decisions/limits-of-the-wait-for-uncompared-disks.md)
 - [Checking volumes against the metadata](decisions/reference-scan.md)
+- [Resuming a reference scan after a change of controller](decisions/scan-checkpoints.md)
 - [One rule for releasing disks](decisions/former-members-and-the-scan.md)
 - [Three cases that the scan did not cover](decisions/gaps-beside-the-scan.md)
 - [Ending a quarantine, so that repair can be conservative during one](decisions/end-of-a-quarantine.md)
