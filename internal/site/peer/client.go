@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -31,9 +30,7 @@ const (
 	MaxMessageSize = 8 << 20
 
 	// stallTimeout bounds each wait for a byte of a response. It exceeds maxWaitDuration.
-	stallTimeout = 10 * time.Second
-	// An endpoint that has failed is avoided for avoidanceDuration.
-	avoidanceDuration      = 10 * time.Second
+	stallTimeout           = 10 * time.Second
 	maxIdleConnectionCount = 1024
 	// idleConnectionTimeout is below that of an S3 endpoint.
 	idleConnectionTimeout = 15 * time.Second
@@ -67,18 +64,12 @@ func ParseCertificates(encoded []byte) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-type endpoint struct {
-	url string
-	// failedAt is in Unix nanoseconds.
-	failedAt atomic.Int64
-}
-
 // Client sends requests to one peer. It is safe for concurrent use.
 type Client struct {
 	name, siteKey string
-	endpoints     []*endpoint
-	nextIndex     atomic.Uint32
-	transport     *http.Transport
+	endpointSet
+	transport  *http.Transport
+	stopProbes context.CancelFunc
 }
 
 // NewClient returns a Client for config, whose received key is siteKey.
@@ -100,23 +91,20 @@ func NewClient(config *pb.Peer, siteKey string) (*Client, error) {
 		parsed.Path, parsed.RawQuery = "/", QueryParameter
 		c.endpoints = append(c.endpoints, &endpoint{url: parsed.String()})
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.stopProbes, c.sendProbe = cancel, func(probed *endpoint) {
+		// A site refuses the empty request, which counts as an answer.
+		if body, err := c.sendRequest(ctx, probed, nil); err == nil {
+			body.Close()
+		}
+	}
 	return c, nil
 }
 
-// Close releases the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
-
-func (c *Client) chooseEndpoint() (chosen *endpoint) {
-	for range c.endpoints {
-		candidate := c.endpoints[int(c.nextIndex.Add(1))%len(c.endpoints)]
-		if time.Since(time.Unix(0, candidate.failedAt.Load())) > avoidanceDuration {
-			return candidate
-		}
-		if chosen == nil || candidate.failedAt.Load() < chosen.failedAt.Load() {
-			chosen = candidate
-		}
-	}
-	return chosen
+// Close ends the probes, and releases the idle connections.
+func (c *Client) Close() {
+	c.stopProbes()
+	c.transport.CloseIdleConnections()
 }
 
 // responseBody fails a read that has had no byte for stallTimeout.
@@ -139,8 +127,9 @@ func (b *responseBody) Read(destination []byte) (int, error) {
 }
 
 func (b *responseBody) recordFailure(err error) error {
-	if b.parent.Err() == nil {
-		b.endpoint.failedAt.Store(time.Now().UnixNano())
+	// The deadline of an exchange is shorter than stallTimeout, so it counts too.
+	if !errors.Is(b.parent.Err(), context.Canceled) {
+		b.client.recordFailure(b.endpoint)
 	}
 	// The text replaces err, because a reader of the body must not take it for the end of a part.
 	return fmt.Errorf("%w %q at %s: %s: %w", ErrUnreachable, b.client.name, b.endpoint.url, err.Error(), object.ServiceUnavailable)
@@ -151,21 +140,27 @@ func (b *responseBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// openResponse tries a second endpoint if the first does not answer.
+// openResponse makes a second attempt if the first gets no answer, and further ones while some endpoints are not avoided.
 func (c *Client) openResponse(ctx context.Context, request *pb.PeerRequest) (io.ReadCloser, error) {
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	body, err := c.sendRequest(ctx, encoded)
-	if errors.Is(err, ErrUnreachable) && ctx.Err() == nil {
-		return c.sendRequest(ctx, encoded)
+	var body io.ReadCloser
+	for attempt := range len(c.endpoints) + 1 {
+		chosen, isAvoided := c.chooseEndpoint(ctx)
+		if isAvoided && attempt >= 2 {
+			break
+		}
+		if body, err = c.sendRequest(ctx, chosen, encoded); !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+			break
+		}
 	}
 	return body, err
 }
 
-func (c *Client) sendRequest(ctx context.Context, encoded []byte) (io.ReadCloser, error) {
-	body := &responseBody{client: c, endpoint: c.chooseEndpoint(), parent: ctx}
+func (c *Client) sendRequest(ctx context.Context, chosen *endpoint, encoded []byte) (io.ReadCloser, error) {
+	body := &responseBody{client: c, endpoint: chosen, parent: ctx}
 	ctx, body.cancel = context.WithCancelCause(ctx)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, body.endpoint.url, bytes.NewReader(encoded))
 	if err != nil {
@@ -182,6 +177,9 @@ func (c *Client) sendRequest(ctx context.Context, encoded []byte) (io.ReadCloser
 	}
 	body.ReadCloser = response.Body
 	isOfSite := response.Header.Get("Content-Type") == ContentType
+	if isOfSite {
+		c.recordAnswer(chosen)
+	}
 	if isOfSite && response.StatusCode == http.StatusOK {
 		return body, nil
 	}

@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// probeInterval is the least time between two probes of an endpoint.
+	probeInterval = 10 * time.Second
+	// maxProbeWait bounds how long requests wait for the first answer to the probes that follow a failure.
+	maxProbeWait = time.Second
+)
+
+type endpoint struct {
+	url string
+	// endpointSet.mutex guards these. isAvoided lasts until the endpoint answers.
+	isAvoided, isProbing bool
+	probedAt             time.Time
+}
+
+// endpointSet spreads requests over the endpoints that answer. Only probes go to the others, because a request waits
+// stallTimeout for one that hangs, and its failure ends all transfers of its link. It is safe for concurrent use.
+type endpointSet struct {
+	endpoints []*endpoint
+	// sendProbe reports its result like any request.
+	sendProbe func(*endpoint)
+
+	mutex     sync.Mutex
+	nextIndex int
+	// probeWait ends at the first answer after a failure. It is nil before the first failure.
+	probeWait    context.Context
+	endProbeWait context.CancelFunc
+}
+
+// chooseEndpoint returns an avoided endpoint only if all are avoided.
+func (s *endpointSet) chooseEndpoint(ctx context.Context) (_ *endpoint, isAvoided bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if wait := s.probeWait; wait != nil && wait.Err() == nil {
+		s.mutex.Unlock()
+		select {
+		case <-wait.Done():
+		case <-ctx.Done():
+		}
+		s.mutex.Lock()
+	}
+	s.startDueProbes()
+	// The last step, one beyond a full cycle, rotates among avoided endpoints.
+	for range len(s.endpoints) + 1 {
+		if s.nextIndex = (s.nextIndex + 1) % len(s.endpoints); !s.endpoints[s.nextIndex].isAvoided {
+			break
+		}
+	}
+	chosen := s.endpoints[s.nextIndex]
+	return chosen, chosen.isAvoided
+}
+
+// startDueProbes requires s.mutex.
+func (s *endpointSet) startDueProbes() {
+	for _, probed := range s.endpoints {
+		if probed.isAvoided && !probed.isProbing && time.Since(probed.probedAt) >= probeInterval {
+			probed.isProbing, probed.probedAt = true, time.Now()
+			go func() {
+				s.sendProbe(probed)
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				probed.isProbing = false
+			}()
+		}
+	}
+}
+
+// recordFailure also probes the other endpoints, because a whole failure domain may have failed.
+func (s *endpointSet) recordFailure(failed *endpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if failed.isAvoided || len(s.endpoints) == 1 {
+		return
+	}
+	areAllAvoided := true
+	for _, other := range s.endpoints {
+		other.isAvoided = other.isAvoided || other == failed || time.Since(other.probedAt) >= probeInterval
+		areAllAvoided = areAllAvoided && other.isAvoided
+	}
+	if s.startDueProbes(); areAllAvoided {
+		s.probeWait, s.endProbeWait = context.WithTimeout(context.Background(), maxProbeWait)
+	}
+}
+
+func (s *endpointSet) recordAnswer(answering *endpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if answering.isAvoided = false; s.endProbeWait != nil {
+		s.endProbeWait()
+	}
+}
