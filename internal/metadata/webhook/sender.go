@@ -86,11 +86,21 @@ type Sender struct {
 	tasks                    *wakeup.TaskGroup[target]
 }
 
+// newHTTPClient pings its HTTP/2 connections, because a timeout ends only a stream, and every retry would use a dead connection.
+func newHTTPClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// A busy receiver may answer a ping as late as a request.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: requestTimeout / 2, PingTimeout: requestTimeout}
+	return &http.Client{
+		Transport: transport, Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
 // NewSender returns a Sender that starts deliveries until Run returns.
 func NewSender(options Options) *Sender {
 	s := &Sender{
 		Options: options, feeds: feedclient.Client{Query: options.Ranges.Query},
-		client: &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+		client: newHTTPClient(),
 		eventCount: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "rangestore_webhook_events_total", Help: "Events that webhooks have accepted from this node.",
 		}),
