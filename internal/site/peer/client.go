@@ -4,6 +4,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -93,7 +94,7 @@ func NewClient(config *pb.Peer, siteKey string) (*Client, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c.stopProbes, c.sendProbe = cancel, func(probed *endpoint) {
-		// A site refuses the empty request, which counts as an answer.
+		// A site refuses the empty request after a lookup of its bucket, so an answer shows that the endpoint reaches its cluster.
 		if body, err := c.sendRequest(ctx, probed, nil); err == nil {
 			body.Close()
 		}
@@ -129,7 +130,7 @@ func (b *responseBody) Read(destination []byte) (int, error) {
 func (b *responseBody) recordFailure(err error) error {
 	// The deadline of an exchange is shorter than stallTimeout, so it counts too.
 	if !errors.Is(b.parent.Err(), context.Canceled) {
-		b.client.recordFailure(b.endpoint)
+		b.client.recordFailure(b.endpoint, true)
 	}
 	// The text replaces err, because a reader of the body must not take it for the end of a part.
 	return fmt.Errorf("%w %q at %s: %s: %w", ErrUnreachable, b.client.name, b.endpoint.url, err.Error(), object.ServiceUnavailable)
@@ -141,22 +142,31 @@ func (b *responseBody) Close() error {
 }
 
 // openResponse makes a second attempt if the first gets no answer, and further ones while some endpoints are not avoided.
+// After the answer ServiceUnavailable, it tries one other endpoint.
 func (c *Client) openResponse(ctx context.Context, request *pb.PeerRequest) (io.ReadCloser, error) {
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	var body io.ReadCloser
+	// refusal explains more than a later failure without an answer.
+	var refusal error
 	for attempt := range len(c.endpoints) + 1 {
 		chosen, isAvoided := c.chooseEndpoint(ctx)
 		if isAvoided && attempt >= 2 {
 			break
 		}
-		if body, err = c.sendRequest(ctx, chosen, encoded); !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+		var body io.ReadCloser
+		if body, err = c.sendRequest(ctx, chosen, encoded); !errors.Is(err, ErrUnreachable) {
+			if !errors.Is(err, object.ServiceUnavailable) || refusal != nil || len(c.endpoints) == 1 {
+				return body, err
+			}
+			refusal = err
+		}
+		if ctx.Err() != nil {
 			break
 		}
 	}
-	return body, err
+	return nil, cmp.Or(refusal, err)
 }
 
 func (c *Client) sendRequest(ctx context.Context, chosen *endpoint, encoded []byte) (io.ReadCloser, error) {
@@ -177,10 +187,8 @@ func (c *Client) sendRequest(ctx context.Context, chosen *endpoint, encoded []by
 	}
 	body.ReadCloser = response.Body
 	isOfSite := response.Header.Get("Content-Type") == ContentType
-	if isOfSite {
-		c.recordAnswer(chosen)
-	}
 	if isOfSite && response.StatusCode == http.StatusOK {
+		c.recordAnswer(chosen)
 		return body, nil
 	}
 	failure := &pb.Error{}
@@ -188,6 +196,11 @@ func (c *Client) sendRequest(ctx context.Context, chosen *endpoint, encoded []by
 		return nil, body.recordFailure(fmt.Errorf("the response has status %q, and is not that of a site", response.Status))
 	} else if err != nil {
 		return nil, err
+	}
+	if object.Code(failure.Code) == object.ServiceUnavailable {
+		c.recordFailure(chosen, false) // The endpoint may be cut off from its own cluster.
+	} else {
+		c.recordAnswer(chosen)
 	}
 	return nil, object.NewError(object.Code(SanitizeMessage(failure.Code)), "site %q answers: %s", c.name, SanitizeMessage(failure.Message))
 }

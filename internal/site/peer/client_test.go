@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"syscall"
@@ -12,17 +14,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
 const (
-	endpointCount = 12
-	roundTripTime = 50 * time.Millisecond
+	endpointCount     = 12
+	roundTripTime     = 50 * time.Millisecond
+	unavailableBucket = "unavailable"
 )
 
-// fakeSite has endpointCount endpoints, of which the first failedCount refuse connections or hang.
+type endpointFault string
+
+const (
+	refusesConnections endpointFault = "refuses connections"
+	hangs              endpointFault = "hangs"
+	isPartitioned      endpointFault = "is partitioned from its cluster"
+)
+
+// fakeSite has endpointCount endpoints, of which the first failedCount have fault. All refuse the requests for unavailableBucket.
 type fakeSite struct {
-	isHung bool
+	client *Client
+	fault  endpointFault
 
 	mutex       sync.Mutex
 	failedCount int
@@ -54,41 +67,56 @@ func (s *fakeSite) RoundTrip(request *http.Request) (*http.Response, error) {
 		s.answerCounts[request.URL.Host]++
 	}
 	s.mutex.Unlock()
-	var arrival <-chan time.Time
-	if !isFailed || !s.isHung {
-		arrival = time.After(roundTripTime)
+	content, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	arrival := time.After(roundTripTime)
+	if isFailed && s.fault == hangs {
+		arrival = nil
+	} else if isFailed && s.fault == isPartitioned {
+		arrival = time.After(maxWaitDuration)
 	}
 	select {
 	case <-request.Context().Done():
 		return nil, context.Cause(request.Context())
 	case <-arrival:
 	}
-	if isFailed {
+	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {ContentType}}, Body: http.NoBody}
+	switch {
+	case isFailed && s.fault == refusesConnections:
 		return nil, syscall.ECONNREFUSED
+	case isFailed, bytes.Contains(content, []byte(unavailableBucket)):
+		content, err = (&pb.Error{Code: string(object.ServiceUnavailable)}).MarshalVT()
+		response.StatusCode, response.Body = http.StatusServiceUnavailable, io.NopCloser(bytes.NewReader(content))
 	}
-	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {ContentType}}, Body: http.NoBody}, nil
+	return response, err
 }
 
-// runWithFailedEndpoints runs test for hung and for refusing endpoints. callSite sends one request.
-func runWithFailedEndpoints(t *testing.T, failedCount int, test func(t *testing.T, site *fakeSite, callSite func(timeout time.Duration) error)) {
-	for _, isHung := range []bool{false, true} {
-		t.Run(fmt.Sprint("isHung=", isHung), func(t *testing.T) {
+// callSite sends one request for bucket.
+func (s *fakeSite) callSite(bucket string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	_, err := s.client.CallPeer(ctx, &pb.PeerRequest{Link: &pb.LinkName{Bucket: bucket}})
+	return err
+}
+
+// runWithFailedEndpoints runs test for each endpointFault.
+func runWithFailedEndpoints(t *testing.T, failedCount int, test func(*testing.T, *fakeSite)) {
+	for _, fault := range []endpointFault{refusesConnections, hangs, isPartitioned} {
+		t.Run(string(fault), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config, site := &pb.Peer{Name: "a"}, &fakeSite{isHung: isHung}
+				config := &pb.Peer{Name: "a"}
 				for index := range endpointCount {
 					config.Endpoints = append(config.Endpoints, "http://"+formatHost(index))
 				}
 				client, err := NewClient(config, "key")
 				require.NoError(t, err)
 				defer client.Close()
+				site := &fakeSite{client: client, fault: fault}
 				client.transport.RegisterProtocol("http", site)
 				site.setFailedCount(failedCount)
-				test(t, site, func(timeout time.Duration) error {
-					ctx, cancel := context.WithTimeout(t.Context(), timeout)
-					defer cancel()
-					_, err := client.CallPeer(ctx, &pb.PeerRequest{Operation: &pb.PeerRequest_GetState{GetState: &pb.Empty{}}})
-					return err
-				})
+				test(t, site)
 			})
 		})
 	}
@@ -97,10 +125,10 @@ func runWithFailedEndpoints(t *testing.T, failedCount int, test func(t *testing.
 func TestFailedEndpointsDelayOnlyOneRequest(t *testing.T) {
 	t.Parallel()
 	const failedCount, requestCount = 5, 2000
-	runWithFailedEndpoints(t, failedCount, func(t *testing.T, site *fakeSite, callSite func(time.Duration) error) {
+	runWithFailedEndpoints(t, failedCount, func(t *testing.T, site *fakeSite) {
 		startedAt := time.Now()
 		for range requestCount {
-			require.NoError(t, callSite(time.Hour))
+			require.NoError(t, site.callSite("backups", time.Hour))
 		}
 		require.Less(t, time.Since(startedAt), requestCount*roundTripTime+stallTimeout+maxProbeWait)
 		answeringCount, _ := site.getCounts()
@@ -108,7 +136,7 @@ func TestFailedEndpointsDelayOnlyOneRequest(t *testing.T) {
 
 		site.setFailedCount(0)
 		for startedAt = time.Now(); time.Since(startedAt) < probeInterval+stallTimeout; {
-			require.NoError(t, callSite(time.Second))
+			require.NoError(t, site.callSite("backups", time.Second))
 		}
 		answeringCount, _ = site.getCounts()
 		require.Equal(t, endpointCount, answeringCount, "the endpoints that have returned get no requests")
@@ -117,10 +145,10 @@ func TestFailedEndpointsDelayOnlyOneRequest(t *testing.T) {
 
 func TestRequestsWithAShortDeadlineAvoidFailedEndpoints(t *testing.T) {
 	t.Parallel()
-	runWithFailedEndpoints(t, 5, func(t *testing.T, _ *fakeSite, callSite func(time.Duration) error) {
+	runWithFailedEndpoints(t, 5, func(t *testing.T, site *fakeSite) {
 		failureCount := 0
 		for range 100 {
-			if callSite(3*time.Second) != nil {
+			if site.callSite("backups", 3*time.Second) != nil {
 				failureCount++
 			}
 			time.Sleep(time.Second)
@@ -132,14 +160,26 @@ func TestRequestsWithAShortDeadlineAvoidFailedEndpoints(t *testing.T) {
 func TestFirstRequestAfterAnOutageOfAllEndpointsIsNotDelayed(t *testing.T) {
 	t.Parallel()
 	const outageDuration = time.Minute
-	runWithFailedEndpoints(t, endpointCount, func(t *testing.T, site *fakeSite, callSite func(time.Duration) error) {
+	runWithFailedEndpoints(t, endpointCount, func(t *testing.T, site *fakeSite) {
 		startedAt := time.Now()
 		for time.Since(startedAt) < outageDuration {
-			require.ErrorIs(t, callSite(time.Hour), ErrUnreachable)
+			require.ErrorIs(t, site.callSite("backups", time.Hour), object.ServiceUnavailable)
 		}
 		_, probeCount := site.getCounts()
 		require.LessOrEqual(t, probeCount, endpointCount*int(time.Since(startedAt)/probeInterval+1))
 		site.setFailedCount(0)
-		require.NoError(t, callSite(2*roundTripTime))
+		require.NoError(t, site.callSite("backups", 2*roundTripTime))
+	})
+}
+
+func TestUnavailableBucketLeavesTheEndpointsInUse(t *testing.T) {
+	t.Parallel()
+	runWithFailedEndpoints(t, 0, func(t *testing.T, site *fakeSite) {
+		for range 10 * endpointCount {
+			err := site.callSite(unavailableBucket, 4*roundTripTime)
+			require.ErrorIs(t, err, object.ServiceUnavailable)
+			require.NotErrorIs(t, err, ErrUnreachable)
+			require.NoError(t, site.callSite("backups", 3*roundTripTime))
+		}
 	})
 }

@@ -15,7 +15,7 @@ const (
 
 type endpoint struct {
 	url string
-	// endpointSet.mutex guards these. isAvoided lasts until the endpoint answers.
+	// endpointSet.mutex guards these. isAvoided lasts until an answer other than ServiceUnavailable.
 	isAvoided, isProbing bool
 	probedAt             time.Time
 }
@@ -72,8 +72,9 @@ func (s *endpointSet) startDueProbes() {
 	}
 }
 
-// recordFailure also probes the other endpoints, because a whole failure domain may have failed.
-func (s *endpointSet) recordFailure(failed *endpoint) {
+// recordFailure also probes the other endpoints, because a whole failure domain may have failed. Without isCertain, the
+// cause may be the requested bucket, so only a probe decides about failed.
+func (s *endpointSet) recordFailure(failed *endpoint, isCertain bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if failed.isAvoided || len(s.endpoints) == 1 {
@@ -81,7 +82,7 @@ func (s *endpointSet) recordFailure(failed *endpoint) {
 	}
 	areAllAvoided := true
 	for _, other := range s.endpoints {
-		other.isAvoided = other.isAvoided || other == failed || time.Since(other.probedAt) >= probeInterval
+		other.isAvoided = other.isAvoided || other == failed && isCertain || time.Since(other.probedAt) >= probeInterval
 		areAllAvoided = areAllAvoided && other.isAvoided
 	}
 	if s.startDueProbes(); areAllAvoided {
