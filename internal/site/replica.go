@@ -220,7 +220,10 @@ func (r Replica) readPageAfter(ctx context.Context, number uint64, control contr
 func namesVersion(version *pb.VersionKey, change *pb.Change) bool {
 	id := change.Version.GetId()
 	if len(id.GetForeignId()) > 0 {
-		return bytes.Equal(version.ObjectKey, change.Key) && bytes.Equal(version.ForeignId, id.ForeignId)
+		// The alias of a displaced version is a local ID, and `site skip` stores no text for that.
+		sequence, tag := object.ParseLocalID(string(id.ForeignId))
+		isAlias := tag == id.Tag && version.Tag == tag && version.Sequence == sequence
+		return bytes.Equal(version.ObjectKey, change.Key) && (isAlias || bytes.Equal(version.ForeignId, id.ForeignId))
 	}
 	return bytes.Equal(version.ObjectKey, change.Key) && id != nil && version.Tag == id.Tag && version.Sequence == id.Sequence
 }
