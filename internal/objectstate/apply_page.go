@@ -248,7 +248,7 @@ func (t *transaction) insertVersion(h *head, change incomingChange) (isDiverged 
 		t.yieldNullID(h, holder)
 	}
 	isDiverged = t.freeSequence(h, v.sequence)
-	t.displaceCurrentVersions(h, v.sequence)
+	t.displaceCurrentVersions(h, v)
 	// A diverged record can have outlived an earlier copy of the version.
 	if t.version >= clusterversion.Version6 {
 		t.limitDivergence(h.key, v, divergenceNone)

@@ -85,27 +85,48 @@ func (t *transaction) displaceVersion(h *head, v *version, endSequence uint64) {
 	}
 }
 
-// displaceCurrentVersions precedes the insertion of a version with sequence. It displaces the newest versions, as far as the source lacks them.
-func (t *transaction) displaceCurrentVersions(h *head, sequence uint64) {
+// mayBeLaterWrite is false if lower, which has arrived after v, is known to have been written before it. The times of the source
+// prove nothing, because its clocks can be behind after a restore.
+func (t *transaction) mayBeLaterWrite(key keys.RangeKey, lower, v *version) bool {
+	// v is a write of this site, and the later ones of its peer have a higher epoch.
+	if v.details.GetSourceCommitUs() == 0 {
+		return false
+	}
+	// The source has lost its removal of lower.
+	suffix := makeVersionSuffix(lower.sequence)
+	return !slices.ContainsFunc(t.listUnexpiredTraces(key, suffix[:]), func(trace *pb.VersionTrace) bool { return trace.Tag == lower.tag })
+}
+
+// precedesLastScan reports whether v had arrived when the last scan ended. It is false if the time has stepped back before that end.
+func (t *transaction) precedesLastScan(v *version) bool {
+	scanEnd := t.getBucket().Link.HistoryStartUs
+	return v.getCommitWall() <= scanEnd && scanEnd <= t.now.latestWall
+}
+
+// displaceCurrentVersions precedes the insertion of added. It displaces the newest versions, as far as the source lacks them.
+func (t *transaction) displaceCurrentVersions(h *head, added *version) {
+	sequence := added.sequence
 	if h.current.sequence < sequence || sequence < displacedEndSequence || !t.mayMoveVersions() {
 		return
 	}
 	var lost []*version
 	v := t.getVersion(h.key, h.current.sequence)
-	for ; v != nil && v.sequence > sequence && v.tag != 0 && t.getDivergence(h.key, v).Reason >= divergenceAbsent; v = t.findVersionUpTo(h.key, v.sequence-1) {
-		lost = append(lost, v)
+	for v != nil && v.sequence > sequence && v.tag != 0 && t.getDivergence(h.key, v).Reason >= divergenceAbsent && t.mayBeLaterWrite(h.key, added, v) {
+		lost, v = append(lost, v), t.findVersionUpTo(h.key, v.sequence-1)
 	}
 	for _, v := range slices.Backward(lost) {
 		t.displaceVersion(h, v, sequence)
 	}
 }
 
-// displaceOvertakenVersion displaces v, which the source lacks, if the version below it has arrived later.
+// displaceOvertakenVersion displaces v, which the source lacks, if the version below it is a later write.
 func (t *transaction) displaceOvertakenVersion(h *head, v *version) {
 	if !t.mayMoveVersions() {
 		return
 	}
-	if lower := t.findVersionUpTo(h.key, v.sequence-1); lower != nil && lower.createdUptime > v.createdUptime {
+	// A later write arrives with the scan that finds the loss, whereas a first copy adds the versions of a key in any order.
+	lower := t.findVersionUpTo(h.key, v.sequence-1)
+	if lower != nil && lower.createdUptime > v.createdUptime && !t.precedesLastScan(lower) && t.mayBeLaterWrite(h.key, lower, v) {
 		t.displaceVersion(h, v, lower.sequence)
 	}
 }

@@ -53,6 +53,9 @@ func (t *transaction) storeTrace(key keys.RangeKey, v *version, lifetime int64) 
 	}
 	trace.SourceCreatedUs, trace.SourceRemovedUs = v.details.GetSourceCommitUs(), t.now.sourceCommit
 	trace.SourceCreatedUncertaintyUs, trace.SourceRemovedUncertaintyUs = v.details.GetSourceUncertaintyUs(), t.now.sourceUncertainty
+	if t.mayMoveVersions() {
+		trace.Tag = v.tag
+	}
 	if !v.isDeleteMarker {
 		trace.ContentId = v.contentID[:]
 	}
@@ -90,7 +93,7 @@ func (t *transaction) traceOmittedVersion(key keys.RangeKey, source *pb.Version,
 				sequence: source.Id.Sequence, isNull: source.Id.IsNull, isDeleteMarker: source.IsDeleteMarker,
 				lastModified: roundDownToMillisecond(source.LastModifiedUs),
 			},
-			createdUptime: t.now.latestUptime, commit: t.now.commit,
+			tag: source.Id.Tag, createdUptime: t.now.latestUptime, commit: t.now.commit,
 			details: &pb.VersionDetails{SourceCommitUs: source.LastModifiedUs + timeShift, SourceUncertaintyUs: t.now.sourceUncertainty},
 		})
 	}

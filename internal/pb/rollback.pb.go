@@ -456,6 +456,8 @@ type VersionTrace struct {
 	SourceRemovedUncertaintyUs int64 `protobuf:"varint,811,opt,name=source_removed_uncertainty_us,json=sourceRemovedUncertaintyUs,proto3" json:"source_removed_uncertainty_us,omitempty"`
 	// The unexpired traces from before a promotion has brought the version back. They have no such list. From cluster version 6.
 	EarlierTraces []*VersionTrace `protobuf:"bytes,792,rep,name=earlier_traces,json=earlierTraces,proto3" json:"earlier_traces,omitempty"`
+	// That of VersionID, only at a secondary. From format version 6.
+	Tag           uint64 `protobuf:"fixed64,793,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *VersionTrace) GetEarlierTraces() []*VersionTrace {
 	return nil
 }
 
+func (x *VersionTrace) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 var File_rollback_proto protoreflect.FileDescriptor
 
 const file_rollback_proto_rawDesc = "" +
@@ -630,7 +639,7 @@ const file_rollback_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x18.rangestore.RollBackKeysR\x04keys\x12\x1f\n" +
 	"\vbucket_name\x18\x03 \x01(\tR\n" +
 	"bucketName\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xba\x05\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xcd\x05\n" +
 	"\fVersionTrace\x12(\n" +
 	"\x10expiry_uptime_us\x18\x01 \x01(\x03R\x0eexpiryUptimeUs\x12(\n" +
 	"\x10last_modified_us\x18\x02 \x01(\x03R\x0elastModifiedUs\x12\"\n" +
@@ -648,7 +657,8 @@ const file_rollback_proto_rawDesc = "" +
 	"\x11source_removed_us\x18\x97\x06 \x01(\x03R\x0fsourceRemovedUs\x12B\n" +
 	"\x1dsource_created_uncertainty_us\x18\xaa\x06 \x01(\x03R\x1asourceCreatedUncertaintyUs\x12B\n" +
 	"\x1dsource_removed_uncertainty_us\x18\xab\x06 \x01(\x03R\x1asourceRemovedUncertaintyUs\x12@\n" +
-	"\x0eearlier_traces\x18\x98\x06 \x03(\v2\x18.rangestore.VersionTraceR\rearlierTracesB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
+	"\x0eearlier_traces\x18\x98\x06 \x03(\v2\x18.rangestore.VersionTraceR\rearlierTraces\x12\x11\n" +
+	"\x03tag\x18\x99\x06 \x01(\x06R\x03tagB.Z,github.com/rangestore/rangestore/internal/pbb\x06proto3"
 
 var (
 	file_rollback_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -193,6 +194,7 @@ func (m *VersionTrace) CloneVT() *VersionTrace {
 	r.SourceRemovedUs = m.SourceRemovedUs
 	r.SourceCreatedUncertaintyUs = m.SourceCreatedUncertaintyUs
 	r.SourceRemovedUncertaintyUs = m.SourceRemovedUncertaintyUs
+	r.Tag = m.Tag
 	if rhs := m.ContentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -486,6 +488,9 @@ func (this *VersionTrace) EqualVT(that *VersionTrace) bool {
 				return false
 			}
 		}
+	}
+	if this.Tag != that.Tag {
+		return false
 	}
 	if this.SourceCreatedUncertaintyUs != that.SourceCreatedUncertaintyUs {
 		return false
@@ -905,6 +910,14 @@ func (m *VersionTrace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Tag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tag))
+		i--
+		dAtA[i] = 0x31
+		i--
+		dAtA[i] = 0xc9
+	}
 	if len(m.EarlierTraces) > 0 {
 		for iNdEx := len(m.EarlierTraces) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EarlierTraces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1210,6 +1223,9 @@ func (m *VersionTrace) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Tag != 0 {
+		n += 10
 	}
 	if m.SourceCreatedUncertaintyUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceCreatedUncertaintyUs))
@@ -2482,6 +2498,16 @@ func (m *VersionTrace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 793:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tag", wireType)
+			}
+			m.Tag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 810:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SourceCreatedUncertaintyUs", wireType)

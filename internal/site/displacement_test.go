@@ -88,6 +88,91 @@ func TestLaterWriteOfARestoredPrimaryIsCurrentBesideLostVersionsFromAheadOfTheTi
 	}
 }
 
+// putOlderVersion writes one version to the primary and to its image.
+func (l *testLink) putOlderVersion() (image *testRanges, older *pb.Version) {
+	image = l.copyPrimary(0)
+	request := l.primary.newRequest(makeKey(lockedKey), objectstatetest.NewPut(nil, l.primary.newPart(1, 10), nil))
+	image.ApplyRequest(request)
+	return image, l.primary.ApplyRequest(request).Version
+}
+
+// In each case the lost version has arrived before an older one of its key, which the primary does not write again.
+func TestOlderVersionThatArrivesLaterDisplacesNoLostVersion(t *testing.T) {
+	requireCurrent := func(l *testLink, image *testRanges, older, lost *pb.Version) {
+		l.restorePrimary(image)
+		require.NoError(l.t, l.pullChanges())
+		l.secondary.requireVersion(lockedKey, older)
+		require.Equal(l.t, object.FormatVersionID(lost.Id), object.FormatVersionID(l.secondary.getObject(lockedKey, nil).Version.Id))
+	}
+	for _, isOmitted := range []bool{false, true} {
+		t.Run(fmt.Sprint("its deletion was lost, omitted: ", isOmitted), func(t *testing.T) {
+			l := newTestLink(t)
+			require.NoError(t, l.pullChanges())
+			image, older := l.putOlderVersion()
+			if !isOmitted {
+				require.NoError(t, l.pullChanges())
+			}
+			lost := l.primary.putVersion(lockedKey, nil)
+			l.primary.sendCommand(lockedKey, objectstatetest.NewDelete(nil, older.Id))
+			require.NoError(t, l.pullChanges())
+			requireCurrent(l, image, older, lost)
+		})
+	}
+	t.Run("it has arrived in an earlier scan", func(t *testing.T) {
+		l := newTestLink(t)
+		require.NoError(t, l.pullChanges())
+		image, older := l.putOlderVersion()
+		l.primary.collectChanges()
+		lost := l.primary.putVersion(lockedKey, nil)
+		require.NoError(t, l.pullChanges())
+		require.NoError(t, l.pullChanges(wholeGap))
+		l.secondary.config.Link.HistoryStartUs = l.secondary.getTime().WallUs
+		l.secondary.publishConfig()
+		requireCurrent(l, image, older, lost)
+	})
+	t.Run("the lost version is the secondary's own write", func(t *testing.T) {
+		l := makeTestLink(t)
+		image, older := l.putOlderVersion()
+		link := l.secondary.config.Link
+		link.Role = pb.LinkRole_LINK_ROLE_PRIMARY
+		l.secondary.publishConfig()
+		l.secondary.elapsedUs.Store(second)
+		lost := l.secondary.putVersion(lockedKey, nil)
+		link.Role = pb.LinkRole_LINK_ROLE_SECONDARY
+		l.secondary.publishConfig()
+		requireCurrent(l, image, older, lost)
+	})
+}
+
+// The clocks of both sites were ahead, so the lost version and the last scan seem later than the next write.
+func TestLaterWriteIsCurrentAfterTheTimeOfBothSitesHasSteppedBack(t *testing.T) {
+	l := newTestLink(t)
+	image := l.copyPrimary(0)
+	l.primary.wallLeadUs, l.secondary.wallLeadUs = day, day
+	l.primary.putVersion(lockedKey, nil)
+	require.NoError(t, l.pullChanges())
+	l.secondary.config.Link.HistoryStartUs = l.secondary.getTime().WallUs
+	l.secondary.publishConfig()
+	l.secondary.wallLeadUs = 0
+	l.restorePrimary(image)
+	later := l.primary.putVersion(lockedKey, nil)
+	require.NoError(t, l.pullChanges())
+	require.True(t, l.secondary.getObject(lockedKey, nil).Version.Id.EqualVT(later.Id))
+}
+
+// The command has only the ID that the operator has typed, and a displaced version has another sequence.
+func TestDisplacedVersionCanBeSkipped(t *testing.T) {
+	l, change := newLockedLink(t, &pb.ObjectAttributes{Retention: makeRetention(pb.RetentionMode_RETENTION_MODE_GOVERNANCE, 1)})
+	l.secondary.config.MaxRetention = &pb.RetentionPeriod{Days: 10}
+	l.secondary.publishConfig()
+	typed := &pb.VersionID{Sequence: change.Version.Id.Sequence + 1, Tag: change.Version.Id.Tag + 1}
+	change.Version.Id = &pb.VersionID{Sequence: 1<<37 + 1, Tag: typed.Tag, ForeignId: []byte(object.FormatVersionID(typed))}
+	change.Version.Attributes.Retention = makeRetention(pb.RetentionMode_RETENTION_MODE_GOVERNANCE, 100)
+	require.ErrorContains(t, l.pullChanges(change), "maximum retention")
+	require.NoError(t, l.replica.SkipVersion(t.Context(), &pb.VersionKey{ObjectKey: change.Key, Sequence: typed.Sequence, Tag: typed.Tag}))
+	require.NoError(t, l.pullChanges())
+}
+
 func TestCompromisedSourceCannotHideADisplacedVersion(t *testing.T) {
 	for name, forgeID := range map[string]func(id *pb.VersionID, displacedSequence uint64){
 		"its ID":                 func(*pb.VersionID, uint64) {},

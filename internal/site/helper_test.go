@@ -39,6 +39,8 @@ type testRanges struct {
 	t         *testing.T
 	config    *pb.BucketConfig
 	elapsedUs atomic.Int64
+	// wallLeadUs is added only to the wall time.
+	wallLeadUs int64
 	// interceptCommand, unless nil, precedes each command of a Replica, and may fail it.
 	interceptCommand func() error
 	// observeCommand, unless nil, follows each command of a Replica, and may replace its outcome by an error.
@@ -59,7 +61,7 @@ func (r *testRanges) publishConfig() {
 
 func (r *testRanges) getTime() *pb.CommandTime {
 	elapsedUs := r.elapsedUs.Add(1000)
-	return &pb.CommandTime{WallUs: startWall + elapsedUs, UptimeUs: startUptime + elapsedUs}
+	return &pb.CommandTime{WallUs: startWall + elapsedUs + r.wallLeadUs, UptimeUs: startUptime + elapsedUs}
 }
 
 func (r *testRanges) newPart(number uint32, size int64) *pb.Part {

@@ -1,0 +1,23 @@
+package site_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
+	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
+)
+
+// The older version is deleted before the first copy, so the secondary has no trace of it.
+func TestKnownIssueUnseenOlderVersionDisplacesALostVersion(t *testing.T) {
+	l := newTestLink(t)
+	image, older := l.putOlderVersion()
+	lost := l.primary.putVersion(lockedKey, nil)
+	l.primary.sendCommand(lockedKey, objectstatetest.NewDelete(nil, older.Id))
+	require.NoError(t, l.pullChanges())
+	l.restorePrimary(image)
+	require.NoError(t, l.pullChanges())
+	l.secondary.requireVersion(lockedKey, lost)
+	knownissue.RequireSymptom(t, l.secondary.getObject(lockedKey, nil).Version.Id.EqualVT(older.Id), "an older version displaces the last write of its key")
+}
