@@ -141,6 +141,15 @@ func (s *simulator) requireRemovalAfterAcceptedLoss(address string) {
 	require.NoError(s.t, s.planner.CheckRemoval(address))
 }
 
+// requireLossWithAbsentDisk requires a status that names volume 1 as unavailable. The disk of the node at address may still exist.
+func (s *simulator) requireLossWithAbsentDisk(address string) {
+	s.t.Helper()
+	status := s.planner.GetStatus()
+	require.EqualValues(s.t, 1, status.UnavailableCount)
+	require.Empty(s.t, status.UnavailableCause)
+	require.Regexp(s.t, "volume 1 lacks 1 referenced chunks.*their last copy may be on an absent disk of .*"+address, status.BlockingCause)
+}
+
 // stopDecommissionedNode leaves the node at index as a later controller finds it: decommissioned, and without a heartbeat.
 func (s *simulator) stopDecommissionedNode(index int) {
 	s.changeNode(index, func(n *simulatedNode) {
@@ -168,7 +177,7 @@ func TestVolumeWithoutAnyDiskBlocksNoStopAfterADecommissionAndAFailover(t *testi
 			advanceTime(duration)
 			require.NoError(t, s.planner.CheckStop("storage-0"))
 			require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "--accept-loss")
-			require.EqualValues(t, 1, s.planner.GetStatus().UnavailableCount)
+			s.requireLossWithAbsentDisk("storage-2")
 		}
 		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})
@@ -193,7 +202,7 @@ func TestVolumeWithoutAnyDiskBlocksNoStopAfterANodeIsUnregistered(t *testing.T) 
 			advanceTime(duration)
 			require.NoError(t, s.planner.CheckStop("storage-0"))
 			require.ErrorContains(t, s.planner.CheckRemoval("storage-0"), "--accept-loss")
-			require.EqualValues(t, 1, s.planner.GetStatus().UnavailableCount)
+			s.requireLossWithAbsentDisk("storage-2")
 		}
 		s.requireRemovalAfterAcceptedLoss("storage-0")
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/referencescan"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -49,6 +50,23 @@ func (c unreadRecordsClient) RepairMember(ctx context.Context, address string, r
 	return result, err
 }
 
+// unreadRecordsScanner agrees with unreadRecordsClient: only slots 2 to 4 have a readable shard of the referenced chunk.
+type unreadRecordsScanner struct{ simulatedScanner }
+
+func (s unreadRecordsScanner) ScanVolumes(ctx context.Context, requests []referencescan.Request) (*referencescan.Report, error) {
+	report, err := s.simulatedScanner.ScanVolumes(ctx, requests)
+	for index := range requests {
+		if err == nil && requests[index].Volume.Id == 1 {
+			result := &report.Results[index]
+			result.CompleteSlots &^= 0b11
+			result.ExactSlots &^= 0b11
+			result.IncompleteSlots |= 0b11
+			result.LostCount = 1
+		}
+	}
+	return report, err
+}
+
 // startPlannerWithUnreadRecords adds a 4+3 volume with unread records in slot 0 and with slots 5 and 6 offline. It returns once
 // all retry delays are at their maximum.
 func (s *simulator) startPlannerWithUnreadRecords() {
@@ -57,8 +75,7 @@ func (s *simulator) startPlannerWithUnreadRecords() {
 	s.restartNode(1)
 	s.stopNode(5)
 	s.stopNode(6)
-	s.extraScanTime.Store(int64(24 * time.Hour)) // A scan would end the comparisons.
-	s.planner = newPlanner(Options{Cluster: s, Metadata: s, Scanner: simulatedScanner{s}, Clock: s,
+	s.planner = newPlanner(Options{Cluster: s, Metadata: s, Scanner: unreadRecordsScanner{simulatedScanner{s}}, Clock: s,
 		Logger: slog.New(slog.DiscardHandler)}, unreadRecordsClient{s}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/rangestore/rangestore/internal/controller/volumeplanner"
@@ -28,6 +29,14 @@ func (c *cluster) truncatePayload(index int, chunk *testChunk) {
 	require.NoError(c.t, os.Truncate(c.getMemberPath(index), int64(offset+len(chunk.content)/2)))
 }
 
+func (c *cluster) hasDamagedMember(indexes ...int) bool {
+	return slices.ContainsFunc(indexes, func(index int) bool {
+		info, err := c.getMemberInfo(index)
+		require.NoError(c.t, err)
+		return info.IsDamaged
+	})
+}
+
 func TestChunkLostBeforeItsCommitIsReportedBeforeTheCommitFloor(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
@@ -51,12 +60,31 @@ func TestTruncatedLastCopyIsReportedOnlyOnceItIsReferenced(t *testing.T) {
 	c.restartNode(2, "")
 	c.sealRecord()
 	for _, slot := range []int{0, 1, 2} {
-		c.repairSlotUntilSuccess(slot, slot)
+		require.Empty(t, c.repairSlotUntilSuccess(slot, slot).SkippedCause)
 	}
+	require.False(t, c.hasDamagedMember(0, 1, 2), "an uncommitted torn shard is an interrupted write")
+
 	planner := c.commitDuringScan(chunk)
 	c.waitForCause(planner, "referenced")
 	c.releaseChunk(chunk)
 	c.waitUntilHealthy(planner)
+	c.requireComplete(intact...)
+}
+
+func TestScanDoesNotReportATruncatedCopyThatIsNeverCommitted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.openVolume(1, 2)
+	intact := c.storeChunks(1, smallSize)
+	chunk := c.storePartialChunk(smallSize, 0)
+	c.stopNode(0)
+	c.truncatePayload(0, chunk)
+	c.startNode(0)
+	c.restartAllNodes()
+	c.sealRecord()
+	planner, _ := c.startPlanner(c)
+	c.waitUntilHealthy(planner)
+	require.False(t, c.hasDamagedMember(0, 1, 2))
 	c.requireComplete(intact...)
 }
 
@@ -85,7 +113,9 @@ func TestTruncatedCopyIsReportedAfterItsMemberHasMoved(t *testing.T) {
 	c.truncatePayload(0, chunk)
 	c.startNode(0)
 	c.sealRecord()
-	c.repairSlotUntilSuccess(0, 3)
+	require.Empty(t, c.repairSlotUntilSuccess(0, 3).SkippedCause)
+	require.False(t, c.hasDamagedMember(1, 2, 3), "an uncommitted torn shard is an interrupted write")
+
 	c.commitChunk(chunk)
 	planner, _ := c.startPlanner(c)
 	c.waitForCause(planner, "referenced")

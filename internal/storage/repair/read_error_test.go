@@ -3,6 +3,7 @@ package repair_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -236,6 +237,30 @@ func TestMissingDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
 	c.requireComplete(chunks...)
 }
 
+// The planner errs: it names an old image as complete.
+func TestFalselyCompleteMemberDoesNotOutvoteAnUnreadRecord(t *testing.T) {
+	t.Parallel()
+	for _, hasEarlierController := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasEarlierController=", hasEarlierController), func(t *testing.T) {
+			t.Parallel()
+			c, chunks, crashImage := startWithUnreadLastCopy(t, 3)
+			c.hasEarlierController = hasEarlierController
+			c.restartNode(2, "")
+			c.compareSlot(0)
+			c.restartNode(2, crashImage)
+			result := c.compareSlot(2, 0)
+			require.Contains(t, result.SkippedCause, "has unreadable records")
+			require.EqualValues(t, 0b01, result.IncompleteSlots)
+
+			c.nodes[2].fileSystem.unreadableBytes.Store(nil)
+			planner, _ := c.startPlanner(c)
+			c.waitUntilHealthy(planner)
+			c.requireComplete(chunks...)
+			require.Empty(t, c.getRecord().UncomparedDiskIds)
+		})
+	}
+}
+
 func TestRepairReportsTheUnreadRecordsOfAnotherMember(t *testing.T) {
 	t.Parallel()
 	c, _, crashImage := startWithUnreadLastCopy(t, 3)
@@ -255,16 +280,22 @@ func TestReplacedDiskThatReturnsKeepsItsUnreadRecord(t *testing.T) {
 			}
 			c.repairSlotUntilSuccess(2, 3)
 			c.setUnreachable()
-			planner, _ := c.startPlanner(c)
+			planner, stop := c.startPlanner(c)
 			c.waitForCause(planner, "lacks 2 referenced chunks")
 			c.restartNode(2, crashImage)
 			c.waitForCause(planner, "lacks 1 referenced chunks")
 			requireDegraded(t, planner)
+			// The worker keeps the member even if a planner asks for its drop.
+			stop()
+			require.ErrorContains(t, c.dropStaleMember(2), "has unreadable records")
+			require.ErrorContains(t, c.requestStaleMemberAction(2, pb.StaleMemberAction_STALE_MEMBER_ACTION_KEEP), "has unreadable records")
+			planner, _ = c.startPlanner(c)
 
 			c.nodes[2].fileSystem.unreadableBytes.Store(nil)
 			c.waitUntilHealthy(planner)
 			c.requireComplete(chunks...)
 			c.waitUntilReleased()
+			require.Empty(t, c.getRecord().UncomparedDiskIds)
 		})
 	}
 }

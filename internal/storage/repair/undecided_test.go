@@ -94,6 +94,43 @@ func TestDiskThatReturnsInPlaceRestoresAnUncommittedChunk(t *testing.T) {
 	})
 }
 
+// The request names the two old images as complete, as a planner does after a comparison of cluster version 4.
+func TestRepairNamesTheFalselyCompleteMembers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		dataCount, size int
+		unreachable     []int
+		isQuarantined   bool
+	}{
+		"referenced copy":                    {dataCount: 1, size: smallSize},
+		"quarantined copy":                   {dataCount: 1, size: smallSize, isQuarantined: true},
+		"referenced shards":                  {dataCount: 2, size: codedSize},
+		"referenced shards, one unreachable": {dataCount: 2, size: codedSize, unreachable: []int{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lastSlot := test.dataCount + 1
+			runWithBothControllers(t, lastSlot+1, func(t *testing.T, c *cluster) {
+				c.openVolume(test.dataCount, 2)
+				chunk, image := c.storeChunkAndFailLastDisk(test.size)
+				if test.isQuarantined {
+					c.setChunkState(chunk, pb.ChunkState_CHUNK_STATE_QUARANTINED)
+				} else {
+					c.commitChunk(chunk)
+				}
+				c.restartNode(lastSlot, image)
+				c.setUnreachable(test.unreachable...)
+				require.EqualValues(t, 0b11, c.compareSlot(lastSlot, 0, 1).IncompleteSlots)
+				for _, n := range c.nodes[:2] {
+					compared, err := repair.ExchangeComparedBoot.Call(t.Context(), c.client, n.address, &pb.ComparedBoot{DiskId: n.diskID})
+					require.NoError(t, err)
+					require.EqualValues(t, repair.WithdrawnBootID, compared.BootId)
+				}
+			})
+		})
+	}
+}
+
 func TestUncommittedChunkOfAReturnedDiskIsNeededWhileAnotherHolderIsUnreachable(t *testing.T) {
 	t.Parallel()
 	runWithBothControllers(t, 4, func(t *testing.T, c *cluster) {
