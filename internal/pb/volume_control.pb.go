@@ -433,6 +433,8 @@ type VolumeStatus struct {
 	MisplacedCount uint64 `protobuf:"varint,20,opt,name=misplaced_count,json=misplacedCount,proto3" json:"misplaced_count,omitempty"`
 	// The other volumes that the loss of one failure domain would make unreadable.
 	ExposedCount uint64 `protobuf:"varint,21,opt,name=exposed_count,json=exposedCount,proto3" json:"exposed_count,omitempty"`
+	// While there are such volumes: what each stored code needs that the nodes cannot protect.
+	ExposureCauses []string `protobuf:"bytes,629,rep,name=exposure_causes,json=exposureCauses,proto3" json:"exposure_causes,omitempty"`
 	// Why new volumes do not have the configured erasure code, unless the cause is transient.
 	ErasureCodeProblem string `protobuf:"bytes,22,opt,name=erasure_code_problem,json=erasureCodeProblem,proto3" json:"erasure_code_problem,omitempty"`
 	// Volumes with fewer than 2 parity shards.
@@ -578,6 +580,13 @@ func (x *VolumeStatus) GetExposedCount() uint64 {
 		return x.ExposedCount
 	}
 	return 0
+}
+
+func (x *VolumeStatus) GetExposureCauses() []string {
+	if x != nil {
+		return x.ExposureCauses
+	}
+	return nil
 }
 
 func (x *VolumeStatus) GetErasureCodeProblem() string {
@@ -983,8 +992,7 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"|\n" +
 	"\x15VolumeControlResponse\x12:\n" +
 	"\fopen_volumes\x18\x01 \x01(\v2\x17.rangestore.OpenVolumesR\vopenVolumes\x12'\n" +
-	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\xe0\n" +
-	"\n" +
+	"\x0fis_disk_rebuilt\x18\x8a\x05 \x01(\bR\risDiskRebuilt\"\x8a\v\n" +
 	"\fVolumeStatus\x12\x1b\n" +
 	"\tis_loaded\x18\x01 \x01(\bR\bisLoaded\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\x04R\vvolumeCount\x12\x1d\n" +
@@ -999,7 +1007,8 @@ const file_volume_control_proto_rawDesc = "" +
 	"\x11unavailable_cause\x18\n" +
 	" \x01(\tR\x10unavailableCause\x12'\n" +
 	"\x0fmisplaced_count\x18\x14 \x01(\x04R\x0emisplacedCount\x12#\n" +
-	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x120\n" +
+	"\rexposed_count\x18\x15 \x01(\x04R\fexposedCount\x12(\n" +
+	"\x0fexposure_causes\x18\xf5\x04 \x03(\tR\x0eexposureCauses\x120\n" +
 	"\x14erasure_code_problem\x18\x16 \x01(\tR\x12erasureCodeProblem\x12\x1d\n" +
 	"\n" +
 	"weak_count\x18\x17 \x01(\x04R\tweakCount\x12+\n" +

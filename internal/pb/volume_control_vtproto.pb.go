@@ -216,6 +216,11 @@ func (m *VolumeStatus) CloneVT() *VolumeStatus {
 		}
 		r.MemberCounts = tmpContainer
 	}
+	if rhs := m.ExposureCauses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ExposureCauses = tmpContainer
+	}
 	if rhs := m.DiskDrains; rhs != nil {
 		tmpContainer := make([]*DiskDrain, len(rhs))
 		for k, v := range rhs {
@@ -712,6 +717,15 @@ func (this *VolumeStatus) EqualVT(that *VolumeStatus) bool {
 	}
 	if !this.Conversion.EqualVT(that.Conversion) {
 		return false
+	}
+	if len(this.ExposureCauses) != len(that.ExposureCauses) {
+		return false
+	}
+	for i, vx := range this.ExposureCauses {
+		vy := that.ExposureCauses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1272,6 +1286,17 @@ func (m *VolumeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExposureCauses) > 0 {
+		for iNdEx := len(m.ExposureCauses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExposureCauses[iNdEx])
+			copy(dAtA[i:], m.ExposureCauses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExposureCauses[iNdEx])))
+			i--
+			dAtA[i] = 0x27
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.Conversion != nil {
 		size, err := m.Conversion.MarshalToSizedBufferVT(dAtA[:i])
@@ -2002,6 +2027,12 @@ func (m *VolumeStatus) SizeVT() (n int) {
 	if m.Conversion != nil {
 		l = m.Conversion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ExposureCauses) > 0 {
+		for _, s := range m.ExposureCauses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3864,6 +3895,38 @@ func (m *VolumeStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Conversion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 629:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExposureCauses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExposureCauses = append(m.ExposureCauses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

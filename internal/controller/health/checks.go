@@ -119,7 +119,8 @@ func getCheckDefinition(code string) checkDefinition {
 		CodeDataMisplaced: {warning, true, "Volumes that would be unreadable without one failure domain",
 			"Start any dead storage nodes, and wait: members move automatically."},
 		CodeFailureDomainsInsufficient: {warning, false, "Volumes and ranges that the nodes cannot protect from the loss of a failure domain",
-			"Add nodes or free space outside the largest failure domain. At least 3 domains are needed."},
+			"Add nodes or free space outside the largest failure domain. At least 3 domains are needed, or as many as a named code needs. " +
+				"Otherwise set a code that fits with `rangestore settings --erasure-code`, and run `rangestore conversion start`."},
 		CodeErasureCodeUnsafe: {warning, false, "Erasure codes that are too weak or do not fit the storage nodes",
 			"Add storage nodes, or choose another code with `rangestore settings --erasure-code`. Stored chunks keep their code."},
 		CodeControllerStarting: {warning, true, "Reports that a new controller is waiting for",

@@ -52,6 +52,9 @@ func (l *checkList) checkVolumePlacement(volumes *pb.VolumeStatus) {
 	}
 	if count := volumes.GetExposedCount(); count > 0 {
 		l.addFinding(CodeFailureDomainsInsufficient, count, "%d of %d volumes", count, volumes.VolumeCount)
+		for _, cause := range volumes.ExposureCauses {
+			l.addFinding(CodeFailureDomainsInsufficient, 0, "%s", cause)
+		}
 	}
 }
 

@@ -1,7 +1,9 @@
 package volumeplanner
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/internal/slotset"
@@ -76,6 +78,22 @@ func (v *volume) getExcessSlots() slotset.Set {
 // canSpread reports whether the eligible nodes and the present holders allow a placement of v that is not exposed.
 func (s *state) canSpread(v *volume) bool {
 	return addHolders(s.eligibleCounts, v, func(d *disk) bool { return !d.node.isEligible }).CanPlace(len(v.disks), v.getDomainLimit())
+}
+
+// describeExposedCodes returns the requirements of each stored erasure code that the eligible nodes cannot spread.
+func (s *state) describeExposedCodes() (causes []string) {
+	for _, volumeCounts := range []map[volumeCode]int{s.risks.codeCounts, s.risks.archiveCodeCounts} {
+		for code, volumeCount := range volumeCounts {
+			memberCount, limit := int(code.dataCount)+int(code.parityCount), int(code.parityCount)
+			if volumeCount > 0 && code.dataCount > 1 && limit > 0 && !s.eligibleCounts.CanPlace(memberCount, limit) {
+				causes = append(causes, fmt.Sprintf(
+					"the stored code %d+%d needs %d storage nodes with free space in at least %d failure domains, counting at most %d in each; %d count now",
+					code.dataCount, limit, memberCount, (memberCount+limit-1)/limit, limit, s.eligibleCounts.CountPlaceable(memberCount, limit)))
+			}
+		}
+	}
+	slices.Sort(causes)
+	return slices.Compact(causes)
 }
 
 // addHolders returns counts plus the nodes of the members of v that stay and that isAdded selects. It does not modify counts.

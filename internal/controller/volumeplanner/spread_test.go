@@ -246,6 +246,25 @@ func TestVolumesThatCannotBeProtectedAreReportedAndStay(t *testing.T) {
 	})
 }
 
+func TestStatusNamesTheDomainsThatAStoredCodeNeeds(t *testing.T) {
+	runSimulation(t, 0, 1, func(s *simulator) {
+		s.addRacks(4, 4, 4)
+		s.records[s.addSealedVolume(1, 0, 1, 2, 4, 5, 6, 8, 9)].Code = &pb.RedundancyCode{DataCount: 6, ParityCount: 2}
+		s.startPlanner()
+		s.requireSteadyState()
+		require.Equal(t, []string{
+			"the stored code 6+2 needs 8 storage nodes with free space in at least 4 failure domains, counting at most 2 in each; 6 count now",
+		}, s.planner.GetStatus().ExposureCauses)
+
+		for _, index := range []int{3, 7} {
+			s.changeNode(index, func(n *simulatedNode) { n.domain = "fourth" })
+		}
+		s.requireSteadyState()
+		require.Zero(t, s.planner.GetStatus().ExposedCount)
+		require.Empty(t, s.planner.GetStatus().ExposureCauses)
+	})
+}
+
 func TestVolumesFollowAChangeOfFailureDomain(t *testing.T) {
 	runSimulation(t, 12, 1, func(s *simulator) {
 		s.addRandomVolumes(100, 1)

@@ -23,6 +23,9 @@ func (p *Planner) GetStatus() *pb.VolumeStatus {
 		status.DegradedCount, status.UnavailableCount = uint64(p.degradedCount+p.misplacedCount+p.narrowCount), uint64(p.unavailableCount)
 		status.MisplacedCount, status.ErasureCodeProblem = uint64(p.misplacedCount), p.describeCodeProblem()
 		status.ExposedCount, status.WeakCount = uint64(p.exposedCount-p.misplacedCount), uint64(p.weakCount)
+		if status.ExposedCount > 0 {
+			status.ExposureCauses = p.describeExposedCodes()
+		}
 		status.RunningRepairCount, status.RepairedBytes = uint64(p.scheduler.runningRepairCount), p.scheduler.repairedBytes
 		for _, open := range p.allocator.openVolumes {
 			if open.record != nil && !open.kind.isArchive() {
