@@ -138,7 +138,7 @@ func (c *nodeActivateCommand) Run(ctx context.Context) error {
 type nodeConfirmDiskCommand struct {
 	Name                  string   `arg:"" optional:"" help:"Name of the node."`
 	All                   bool     `help:"Confirm every metadata node that answers."`
-	SkipAbsentWitnesses   bool     `help:"Wait for half of the storage nodes instead of a majority. After a reboot or on another host, a majority must run or be destroyed."`
+	SkipAbsentWitnesses   bool     `help:"Wait for half of the witnesses instead of a majority. After a reboot or on another host, a majority must run or be destroyed."`
 	DestroyedStorageNodes []string `placeholder:"ADDRESS" help:"Count these storage nodes as present. They must never start with their witness state again."`
 	adminFlags            `embed:""`
 }

@@ -22,7 +22,7 @@ type siteCommands struct {
 	Demote    siteDemoteCommand    `cmd:"" help:"Make a primary or fenced bucket a secondary."`
 	Promote   sitePromoteCommand   `cmd:"" help:"Make a secondary the primary."`
 	Diverged  siteDivergedCommand  `cmd:"" help:"List the versions that a secondary keeps although its source differs."`
-	Prune     sitePruneCommand     `cmd:"" help:"Remove the unlocked versions that a scan has not found at the source."`
+	Prune     sitePruneCommand     `cmd:"" help:"Remove the versions that a scan has not found at the source, each once its lock and the delete delay have ended."`
 	Skip      siteSkipCommand      `cmd:"" help:"Give up a version that blocks a link."`
 	Unlink    siteUnlinkCommand    `cmd:"" help:"End a link at this site. It deletes nothing."`
 }

@@ -105,7 +105,7 @@ func (c *Client) waitForBootRegistration(ctx context.Context, addresses []string
 		}
 		if time.Now().After(deadline) || clock.WaitForDuration(ctx, ReconnectInterval) != nil {
 			return fmt.Errorf("restarted metadata nodes do not vote, because the absent storage nodes could later confirm an older copy "+
-				"of their disks: %s\nStart enough of them for half of the storage nodes to run, or a majority if a metadata node has rebooted or "+
+				"of their disks: %s\nStart enough of them for half of the witnesses to run, or a majority if a metadata node has rebooted or "+
 				"changed hosts. Name those that will never start with their witness state again "+
 				"in `--destroyed-storage-nodes ADDRESS,...`", strings.Join(slices.Compact(slices.Sorted(slices.Values(awaited))), ", "))
 		}
