@@ -74,7 +74,7 @@ func isRestrictedOnFullDisk(command *pb.Command, level replica.SpaceLevel) bool 
 func isLinkCommandRestricted(command *pb.LinkCommand, level replica.SpaceLevel) bool {
 	switch command.GetOperation().(type) {
 	case *pb.LinkCommand_ResetInbox, *pb.LinkCommand_FinishPages, *pb.LinkCommand_SkipVersion, *pb.LinkCommand_DropCopies,
-		*pb.LinkCommand_ResolveDiverged:
+		*pb.LinkCommand_ResolveDiverged, *pb.LinkCommand_ConfirmRange:
 		return false
 	case *pb.LinkCommand_ApplyPage:
 		// Reads of the bucket wait until the released pages are applied.

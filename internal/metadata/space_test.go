@@ -114,5 +114,7 @@ func TestCriticalDiskStopsALinkButNotItsPromotion(t *testing.T) {
 		n.reportSpace(1)
 		require.True(t, isRefused(applyPage))
 		require.False(t, isRefused(&pb.LinkCommand{Operation: &pb.LinkCommand_ResetInbox{ResetInbox: &pb.ResetInbox{}}}))
+		confirmation := &pb.LinkCommand{Operation: &pb.LinkCommand_ConfirmRange{ConfirmRange: 1}}
+		require.False(t, isRefused(confirmation), "reads and a promotion wait for the confirmation of a restarted range")
 	})
 }

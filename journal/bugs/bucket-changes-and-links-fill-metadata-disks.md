@@ -16,8 +16,7 @@
 **Rejected.** Refusing `ConfigureBucket` in the ranges: the change would stay pending, and block every later change of its bucket, including a revocation.
 Checking only the disks of the system range: a bucket's ranges can be on others.
 
-**Cost.** One critical disk that cannot be spared stops the creation of buckets in the whole cluster. A queued change that has not begun is dropped with `507`.
-A removal that a tenant repeats still stores a small outcome each time. No format changes.
+**Cost.** One critical disk that cannot be spared stops the creation of buckets in the whole cluster. No format changes. A tester found [gaps in both lists](space-checks-admit-repeats-and-refuse-internal-commands.md).
 
 **Tests.** `TestCriticalMetadataDiskRefusesBucketChangesThatAddRecords`, `TestExhaustedMetadataDiskAdmitsRevocationsAndNewNodes`, `TestCriticalDiskStopsALinkButNotItsPromotion`.
 `TestFullMetadataDiskRefusesWritesThenStopsAndRecovers` used bucket tags to make the node exit, and now uses the operator's keys, with the same size.

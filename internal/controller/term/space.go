@@ -1,6 +1,8 @@
 package term
 
 import (
+	"errors"
+
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/replica"
@@ -13,6 +15,9 @@ const (
 	neverRefused = replica.SpaceExhausted + 1
 	// maxSmallLifecycleSize bounds the rules that a critical disk accepts, because they can free space.
 	maxSmallLifecycleSize = 16 << 10
+	// maxSmallChangeSize bounds a bucket change together with the settings that it writes again. Larger ones could use up
+	// the last space between two heartbeats.
+	maxSmallChangeSize = 16 << 10
 )
 
 // SpaceSource returns the fullest metadata disk that its ranges cannot spare. A bucket change reaches ranges on any disk, and
@@ -30,11 +35,15 @@ func (t *Term) checkSpace(command *pb.SystemCommand) error {
 		return nil
 	}
 	address, level := t.findFullestDisk()
-	if level < refusalLevel {
+	if level < min(refusalLevel, replica.SpaceLow) {
 		return nil
 	}
 	var wouldOnlyAdd bool
-	if err := t.ReadView(func(view statemachine.View) (err error) {
+	if err := t.ReadView(func(view statemachine.View) error {
+		adjustedLevel, err := adjustRefusalLevel(view, systemstate.GetBucketChange(command), refusalLevel)
+		if err != nil || level < adjustedLevel {
+			return err
+		}
 		wouldOnlyAdd, err = systemstate.WouldOnlyAddRecords(view, command)
 		return err
 	}); err != nil || !wouldOnlyAdd {
@@ -43,8 +52,25 @@ func (t *Term) checkSpace(command *pb.SystemCommand) error {
 	return object.NewError(object.StorageFull, "the metadata disk of %s is full", address)
 }
 
+// adjustRefusalLevel lowers refusalLevel for a large change, and raises it for a stored one, whose client expects it to complete.
+// change may be nil.
+func adjustRefusalLevel(view statemachine.View, change *pb.BucketChange, refusalLevel replica.SpaceLevel) (replica.SpaceLevel, error) {
+	if change == nil {
+		return refusalLevel, nil
+	}
+	isStored, queueErr := systemstate.IsChangeStored(view, change)
+	if isStored {
+		refusalLevel = replica.SpaceExhausted
+	}
+	settingsSize, sizeErr := systemstate.ReadSettingsSize(view, change.Name)
+	if settingsSize+change.SizeVT() > maxSmallChangeSize {
+		refusalLevel = min(refusalLevel, replica.SpaceLow)
+	}
+	return refusalLevel, errors.Join(queueErr, sizeErr)
+}
+
 // getRefusalLevel returns the lowest level that refuses command. It lists the commands that pass on a critical disk.
-// Only the cluster itself, the operator and revocations may use the last space.
+// No request of a tenant is neverRefused, because each repetition stores an outcome; see systemstate.WouldOnlyAddRecords.
 func getRefusalLevel(command *pb.SystemCommand) replica.SpaceLevel {
 	switch operation := command.Operation.(type) {
 	case *pb.SystemCommand_BeginTerm, *pb.SystemCommand_PutSample, *pb.SystemCommand_Initialize, *pb.SystemCommand_PutSettings,
@@ -54,9 +80,9 @@ func getRefusalLevel(command *pb.SystemCommand) replica.SpaceLevel {
 		*pb.SystemCommand_AdvanceBucketChange, *pb.SystemCommand_DequeueBucketChange, *pb.SystemCommand_EndInheritance,
 		*pb.SystemCommand_MarkRecovered, *pb.SystemCommand_AdvanceRecovery, *pb.SystemCommand_ReconcileBucket,
 		*pb.SystemCommand_DeleteFindings, *pb.SystemCommand_AcknowledgeLoss, *pb.SystemCommand_PutFences,
-		*pb.SystemCommand_PutWitnessSet, *pb.SystemCommand_AddGrowthSample:
+		*pb.SystemCommand_PutWitnessSet, *pb.SystemCommand_AddGrowthSample, *pb.SystemCommand_PutUsage:
 		return neverRefused
-	case *pb.SystemCommand_RecordKeyUses, *pb.SystemCommand_PutUsage, *pb.SystemCommand_AddBucketHistories, *pb.SystemCommand_ImportAccess:
+	case *pb.SystemCommand_RecordKeyUses, *pb.SystemCommand_AddBucketHistories, *pb.SystemCommand_ImportAccess:
 		return replica.SpaceExhausted
 	case *pb.SystemCommand_BeginBucketChange:
 		return getBucketRefusalLevel(operation.BeginBucketChange.GetChange())
@@ -72,16 +98,13 @@ func getRefusalLevel(command *pb.SystemCommand) replica.SpaceLevel {
 func getBucketRefusalLevel(change *pb.BucketChange) replica.SpaceLevel {
 	switch setting := change.GetChange().(type) {
 	case *pb.BucketChange_ChangeLink, *pb.BucketChange_SetQuotaBytes, *pb.BucketChange_SetQuotaState, *pb.BucketChange_RefreshAccountLimits,
-		*pb.BucketChange_SetTenant, *pb.BucketChange_SetMaxRetention, *pb.BucketChange_SetFeatureRemoval:
+		*pb.BucketChange_SetTenant, *pb.BucketChange_SetMaxRetention:
 		return neverRefused
-	case *pb.BucketChange_Delete:
+	case *pb.BucketChange_Delete, *pb.BucketChange_SetFeatureRemoval:
 		return replica.SpaceExhausted
 	case *pb.BucketChange_SetVersioning, *pb.BucketChange_SetObjectLock, *pb.BucketChange_SetMinRetention:
 		return replica.SpaceLow
 	case *pb.BucketChange_SetPolicy:
-		if setting.SetPolicy.SizeVT() == 0 {
-			return neverRefused
-		}
 		return replica.SpaceExhausted // The new policy may deny more.
 	case *pb.BucketChange_SetLifecycle:
 		if size := setting.SetLifecycle.SizeVT(); size == 0 {
@@ -99,8 +122,8 @@ func getBucketRefusalLevel(change *pb.BucketChange) replica.SpaceLevel {
 		} else if rules := setting.ChangeNotifications.GetSetRules(); rules != nil && len(rules.Rules) == 0 {
 			return replica.SpaceExhausted
 		}
-	case *pb.BucketChange_SetTags, *pb.BucketChange_SetCors:
-		if change.GetSetTags().SizeVT()+change.GetSetCors().SizeVT() == 0 {
+	case *pb.BucketChange_SetTags, *pb.BucketChange_SetCors, *pb.BucketChange_SetEncryption:
+		if change.GetSetTags().SizeVT()+change.GetSetCors().SizeVT()+change.GetSetEncryption().SizeVT() == 0 {
 			return replica.SpaceExhausted
 		}
 	}
@@ -112,8 +135,10 @@ func getAccountRefusalLevel(change *pb.AccountChange) replica.SpaceLevel {
 	case *pb.AccountChange_UpdateSettings, *pb.AccountChange_SetQuotaState, *pb.AccountChange_Delete:
 		return neverRefused
 	case *pb.AccountChange_ChangeKey:
-		if key := operation.ChangeKey; key.GetDelete() || key.GetSetDisabled() || key.GetSetExpiresAtUs() != 0 {
+		if key := operation.ChangeKey; key.GetSetExpiresAtUs() != 0 {
 			return neverRefused
+		} else if key.GetDelete() || key.GetSetDisabled() {
+			return replica.SpaceExhausted
 		}
 		return replica.SpaceLow // A revoked key needs a successor.
 	case *pb.AccountChange_ChangeIdentities:
