@@ -69,7 +69,7 @@ func (f memberFlags) getMountGuard() mountpoint.Guard {
 		homeDirectory = current.HomeDir
 	}
 	directories := slices.Concat([]string{filepath.Join(homeDirectory, homeStatePath)}, filepath.SplitList(os.Getenv("STATE_DIRECTORY")),
-		[]string{fmt.Sprint("/var/tmp/rangestore-", os.Getuid())})
+		[]string{fmt.Sprint(mountpoint.TemporaryStateParent, "/rangestore-", os.Getuid())})
 	directories = slices.DeleteFunc(directories, func(directory string) bool { return !filepath.IsAbs(directory) })
 	// Earlier releases used these paths below the working directory, after a failed lookup and for an empty home directory.
 	for _, former := range []string{filepath.Join("~", homeStatePath), homeStatePath} {

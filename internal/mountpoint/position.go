@@ -55,14 +55,19 @@ func resolvePath(path string) (string, error) {
 	return resolved, err
 }
 
-// findPosition selects the longest mount point that contains path, and the last of stacked mounts.
-func findPosition(path string, mounts []*mountinfo.Info) Position {
+// selectMount returns the mount with the longest mount point that contains path, and the last of stacked mounts.
+func selectMount(path string, mounts []*mountinfo.Info) *mountinfo.Info {
 	selected := &mountinfo.Info{Mountpoint: "/"} // The table of a chroot may lack it.
 	for _, mount := range mounts {
 		if len(mount.Mountpoint) >= len(selected.Mountpoint) && strings.HasPrefix(path+"/", strings.TrimSuffix(mount.Mountpoint, "/")+"/") {
 			selected = mount
 		}
 	}
+	return selected
+}
+
+func findPosition(path string, mounts []*mountinfo.Info) Position {
+	selected := selectMount(path, mounts)
 	distance := countLevels(path) - countLevels(selected.Mountpoint)
 	return Position{MountPoint: selected.Mountpoint, Distance: distance, Depth: countLevels(selected.Root) + distance}
 }

@@ -3,6 +3,7 @@ package mountpoint
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -11,8 +12,11 @@ import (
 // resolveTimeout bounds how long one hung disk delays ChooseStateDirectories.
 const resolveTimeout = 2 * time.Second
 
+// TemporaryStateParent contains the last default state directory. Unlike the others, that need not be persistent.
+const TemporaryStateParent = "/var/tmp"
+
 // ChooseStateDirectories divides the state directories, in their order, into those that should hold state that must outlast the
-// data disks, and the others: those on the mount of a data directory, unless all are, and relative paths.
+// data disks, and the others: relative paths and, unless none would remain, those on the mount of a data directory or in a volatile /var/tmp.
 func (g Guard) ChooseStateDirectories(dataDirectories []string) (preferred, fallback []string) {
 	mounts, _ := mountinfo.GetMounts(nil) // AdmitDirectory reports a failure.
 	return g.divideStateDirectories(dataDirectories, mounts)
@@ -23,20 +27,28 @@ func (g Guard) divideStateDirectories(dataDirectories []string, mounts []*mounti
 	if len(preferred) > 1 {
 		isDataMount := map[string]bool{}
 		for _, directory := range dataDirectories {
-			isDataMount[findMountPoint(directory, mounts)] = true
+			isDataMount[findMount(directory, mounts).Mountpoint] = true
 		}
 		// The root file system is not replaced without its host, and holds every data directory whose disk is not mounted.
 		delete(isDataMount, "/")
-		isOnDataDisk := func(directory string) bool { return isDataMount[findMountPoint(directory, mounts)] }
-		if elsewhere := slices.DeleteFunc(slices.Clone(preferred), isOnDataDisk); len(elsewhere) > 0 {
+		isUnsuitable := func(directory string) bool {
+			mount := findMount(directory, mounts)
+			return isDataMount[mount.Mountpoint] || filepath.Dir(directory) == TemporaryStateParent && isVolatileMount(mount)
+		}
+		if elsewhere := slices.DeleteFunc(slices.Clone(preferred), isUnsuitable); len(elsewhere) > 0 {
 			preferred = elsewhere
 		}
 	}
 	return preferred, slices.DeleteFunc(slices.Clone(g.StateDirectories), func(directory string) bool { return slices.Contains(preferred, directory) })
 }
 
-// findMountPoint ignores the symbolic links of path if its disk fails or hangs.
-func findMountPoint(path string, mounts []*mountinfo.Info) string {
+// isVolatileMount reports whether mount is memory, the writable layer of a container, or a directory of systemd's PrivateTmp.
+func isVolatileMount(mount *mountinfo.Info) bool {
+	return slices.Contains([]string{"tmpfs", "ramfs", "overlay", "fuse.fuse-overlayfs"}, mount.FSType) || strings.Contains(mount.Root, "/systemd-private-")
+}
+
+// findMount ignores the symbolic links of path if its disk fails or hangs.
+func findMount(path string, mounts []*mountinfo.Info) *mountinfo.Info {
 	results := make(chan string, 1)
 	go func() {
 		resolved, err := resolvePath(path)
@@ -47,8 +59,8 @@ func findMountPoint(path string, mounts []*mountinfo.Info) string {
 	}()
 	select {
 	case resolved := <-results:
-		return findPosition(resolved, mounts).MountPoint
+		return selectMount(resolved, mounts)
 	case <-time.After(resolveTimeout):
-		return findPosition(path, mounts).MountPoint
+		return selectMount(path, mounts)
 	}
 }

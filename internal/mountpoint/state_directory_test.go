@@ -22,3 +22,19 @@ func TestStateDirectoriesAvoidDataDisksAndRelativePaths(t *testing.T) {
 		require.Equal(t, scenario.fallback, fallback, name)
 	}
 }
+
+// The state moves to the first preferred directory, and is then deleted from the fallback ones.
+func TestVolatileTemporaryDirectoryIsNotPreferredToADataDisk(t *testing.T) {
+	const home = "/srv/disk/state"
+	guard := Guard{StateDirectories: []string{home, TemporaryStateParent + "/rangestore-0"}}
+	for mount, isVolatile := range map[mountinfo.Info]bool{
+		{Mountpoint: "/", FSType: "ext4"}:                   false,
+		{Mountpoint: "/var", FSType: "btrfs", Root: "/var"}: false,
+		{Mountpoint: "/", FSType: "overlay"}:                true,
+		{Mountpoint: "/var/tmp", FSType: "tmpfs"}:           true,
+		{Mountpoint: "/var/tmp", FSType: "ext4", Root: "/var/tmp/systemd-private-1-rangestore.service-2/tmp"}: true,
+	} {
+		preferred, _ := guard.divideStateDirectories([]string{"/srv/disk/data"}, []*mountinfo.Info{&mount, {Mountpoint: "/srv/disk"}})
+		require.Equal(t, isVolatile, preferred[0] == home, "%+v", mount)
+	}
+}
