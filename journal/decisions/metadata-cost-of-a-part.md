@@ -101,4 +101,4 @@ That is nothing that the method resolves.
 - A denser token pack that still repeats the MD5 and the checksum would have saved about a third as many table bytes as the reference. Not built.
 - An archive log reads its entries again, mostly from tables, to find the frames that it reuses: 1.3%. Matching them by position was [rejected before](main-job-over-time.md).
 - In the runs on 3 cores a part cost the metadata nodes 54 µs, and a Create took 22 ms on loopback. That host gave no profile, so the cause is unknown. Smaller batches and a deeper tree are the suspects.
-- After these changes `TestFormatFixture/format_6` failed once, 28 s into writing its fixture, on a host with a load average near 200. Its output was not kept, and 36 further runs passed. The cause is unknown.
+- After these changes `TestFormatFixture/format_6` failed once, 28 s into writing its fixture, on a host with a load average near 200. Its output was not kept, and 36 further runs passed. It has [a probable cause](../bugs/fixture-test-counted-a-second-write-attempt.md).

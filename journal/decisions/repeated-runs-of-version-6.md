@@ -72,5 +72,8 @@ These ran on four oversubscribed cores, with temporary files in memory, while ch
 
 The resumption simulation took 5 to 17 s of its 30, in 8 runs. What it waits for was not traced here.
 
-**Open.** One [failure while `TestFormatFixture` wrote its fixture](metadata-cost-of-a-part.md) did not recur in 74 runs. The suspect, from reading, is its bound on the stored bytes: it has 299,839 of 393,216,
-so one stall of 500 ms during its one large write, which then rightly gets a second attempt, would exceed it.
+**The missing leader in `internal/node` is no slow election.** In an instrumented run with the race detector the system range had a leader 0.5 s after `init`. Its first controller term then runs PBKDF2 twice,
+to wrap and to unwrap the new cluster key, which took 1 s in that build. On saturated cores the term began about 7 to 13 s after `init`, in 7 clusters whose logs were read.
+Until then requests fail with "no replica is the leader". The failure itself did not recur in 18 such clusters. Nothing was changed.
+
+One [failure while `TestFormatFixture` wrote its fixture](metadata-cost-of-a-part.md) has [a probable cause](../bugs/fixture-test-counted-a-second-write-attempt.md).

@@ -28,6 +28,7 @@ import (
 	"github.com/rangestore/rangestore/internal/devcluster/devtest"
 	"github.com/rangestore/rangestore/internal/keys"
 	"github.com/rangestore/rangestore/internal/object"
+	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/volumefile"
 )
 
@@ -150,7 +151,6 @@ func writeFixture(t *testing.T, outputDirectory string) {
 	for _, node := range runJSON[admin.Status](t, cluster, "status").Nodes {
 		storedBytes += node.StoredBytes
 	}
-	require.Less(t, storedBytes, int64(3*object.SmallChunkLimit), "the large chunk is stored as copies")
 	cluster.Stop()
 
 	for _, name := range []string{"logs", "cluster.json"} {
@@ -163,6 +163,28 @@ func writeFixture(t *testing.T, outputDirectory string) {
 	path, recordPath := getFixturePaths(outputDirectory, clusterversion.Latest)
 	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o644))
 	require.NoError(t, os.WriteFile(recordPath, append(encodedRecord, '\n'), 0o644))
+	require.Less(t, storedBytes-sumRepeatedShardBytes(t, path), int64(3*object.SmallChunkLimit), "the large chunk is stored as copies")
+}
+
+// sumRepeatedShardBytes returns the size of all shards in the fixture at path but the largest of each chunk and slot.
+// A write that has stalled leaves them, because its second attempt goes to another volume.
+func sumRepeatedShardBytes(t *testing.T, path string) (repeatedBytes int64) {
+	type shardKey struct {
+		id   volumefile.ChunkID
+		slot uint32
+	}
+	largestSizes := map[shardKey]int{}
+	visitObjectShards(t, path, func(member *volumefile.Member, chunk *pb.ChunkReference) {
+		id, err := volumefile.NewChunkID(chunk.WriteId, chunk.ChunkIndex)
+		require.NoError(t, err)
+		content, err := member.ReadShard(id, 0, 0)
+		require.NoError(t, err)
+		defer content.Release()
+		key := shardKey{id, member.GetSlot()}
+		repeatedBytes += int64(min(largestSizes[key], len(content.Bytes)))
+		largestSizes[key] = max(largestSizes[key], len(content.Bytes))
+	})
+	return repeatedBytes
 }
 
 func testWrittenFixture(t *testing.T, directory string, version clusterversion.Version) {
@@ -200,6 +222,17 @@ func readSealedNames(t *testing.T, cluster *devtest.Cluster, path string) (names
 	require.True(t, clusterkey.IsRewrapped(wrappedKey))
 	key, err := secret.UnwrapKey(wrappedKey)
 	require.NoError(t, err)
+	visitObjectShards(t, path, func(_ *volumefile.Member, chunk *pb.ChunkReference) {
+		owner, err := key.OpenOwner(chunk.WriteId, chunk.Owner)
+		require.NoError(t, err)
+		_, name, _ := keys.RangeKey(owner.RangeKey).ParseObjectKey()
+		names = append(names, string(name))
+	})
+	return names
+}
+
+// visitObjectShards calls visit for every shard of the fixture at path that is not of the archive.
+func visitObjectShards(t *testing.T, path string, visit func(*volumefile.Member, *pb.ChunkReference)) {
 	directories, err := filepath.Glob(filepath.Join(extractFixture(t, path), "storage-*", "members-*"))
 	require.NoError(t, err)
 	for _, directory := range directories {
@@ -213,14 +246,10 @@ func readSealedNames(t *testing.T, cluster *devtest.Cluster, path string) (names
 			listing, err := member.ListShards(nil, 1000)
 			require.NoError(t, err)
 			for _, shard := range listing.Shards {
-				owner, err := key.OpenOwner(shard.Header.Chunk.WriteId, shard.Header.Chunk.Owner)
-				require.NoError(t, err)
-				_, name, _ := keys.RangeKey(owner.RangeKey).ParseObjectKey()
-				names = append(names, string(name))
+				visit(member, shard.Header.Chunk)
 			}
 		}
 	}
-	return names
 }
 
 // finalizeFixture is startFixture for the format of a release from which this one rolls, followed by `upgrade finalize`.
