@@ -1546,8 +1546,10 @@ type DiskReport struct {
 	// Members that accept client writes.
 	OpenVolumeIds []uint64 `protobuf:"varint,7,rep,packed,name=open_volume_ids,json=openVolumeIds,proto3" json:"open_volume_ids,omitempty"`
 	// Members in which a read or the scrubber found damage that is not repaired yet; at most 256.
-	DamagedVolumeIds []uint64    `protobuf:"varint,8,rep,packed,name=damaged_volume_ids,json=damagedVolumeIds,proto3" json:"damaged_volume_ids,omitempty"`
-	Syncs            *SyncTotals `protobuf:"bytes,130,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	DamagedVolumeIds []uint64 `protobuf:"varint,8,rep,packed,name=damaged_volume_ids,json=damagedVolumeIds,proto3" json:"damaged_volume_ids,omitempty"`
+	// Members whose only damage is unread blocks with MemberInfo.may_lack_no_record; at most 256, ascending.
+	UnreadOnlyVolumeIds []uint64    `protobuf:"varint,510,rep,packed,name=unread_only_volume_ids,json=unreadOnlyVolumeIds,proto3" json:"unread_only_volume_ids,omitempty"`
+	Syncs               *SyncTotals `protobuf:"bytes,130,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// The boot of the node, or a new value for a disk that has joined it since. Wherever a request
 	// about a member names a boot, it means this one.
 	BootId uint64 `protobuf:"fixed64,140,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -1648,6 +1650,13 @@ func (x *DiskReport) GetOpenVolumeIds() []uint64 {
 func (x *DiskReport) GetDamagedVolumeIds() []uint64 {
 	if x != nil {
 		return x.DamagedVolumeIds
+	}
+	return nil
+}
+
+func (x *DiskReport) GetUnreadOnlyVolumeIds() []uint64 {
+	if x != nil {
+		return x.UnreadOnlyVolumeIds
 	}
 	return nil
 }
@@ -1913,7 +1922,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
 	"\x13ListMembersResponse\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.rangestore.MemberInfoR\amembers\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xe9\x03\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x9f\x04\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x12\n" +
@@ -1924,7 +1933,8 @@ const file_storage_proto_rawDesc = "" +
 	"\rarchive_bytes\x18F \x01(\x03R\farchiveBytes\x12\x1b\n" +
 	"\tis_failed\x18\x06 \x01(\bR\bisFailed\x12&\n" +
 	"\x0fopen_volume_ids\x18\a \x03(\x04R\ropenVolumeIds\x12,\n" +
-	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x12-\n" +
+	"\x12damaged_volume_ids\x18\b \x03(\x04R\x10damagedVolumeIds\x124\n" +
+	"\x16unread_only_volume_ids\x18\xfe\x03 \x03(\x04R\x13unreadOnlyVolumeIds\x12-\n" +
 	"\x05syncs\x18\x82\x01 \x01(\v2\x16.rangestore.SyncTotalsR\x05syncs\x12\x18\n" +
 	"\aboot_id\x18\x8c\x01 \x01(\x06R\x06bootId\x12A\n" +
 	"\x0emount_position\x18\x8d\x01 \x01(\v2\x19.rangestore.MountPositionR\rmountPosition\x12\x17\n" +

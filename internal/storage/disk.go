@@ -218,6 +218,7 @@ func (d *disk) getReport() *pb.DiskReport {
 		summary := d.store.GetSummary()
 		report.StoredBytes, report.ArchiveBytes, report.OpenVolumeIds = summary.StoredBytes, summary.ArchiveBytes, summary.OpenVolumeIDs
 		report.DamagedVolumeIds = summary.DamagedVolumeIDs[:min(len(summary.DamagedVolumeIDs), maxReportedDamage)]
+		report.UnreadOnlyVolumeIds = summary.UnreadOnlyVolumeIDs[:min(len(summary.UnreadOnlyVolumeIDs), maxReportedDamage)]
 	}
 	return report
 }

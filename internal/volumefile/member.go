@@ -118,6 +118,10 @@ func (m *Member) isDamaged() bool {
 	return m.totals.DamagedCount != 0 || m.hasLostRecords || m.loadErr != nil
 }
 
+func (m *Member) mayLackNoRecord() bool {
+	return m.hasUnreadRecords() && m.loadErr == nil && !m.hasFormerFile && !m.hasLossEvidence
+}
+
 // HasTotals reports whether LoadTotals would return without I/O.
 func (m *Member) HasTotals() bool {
 	m.mutex.Lock()
@@ -147,7 +151,7 @@ func (m *Member) GetInfo() (*pb.MemberInfo, error) {
 		VolumeId: m.volumeID, Slot: m.slot, IsSealed: m.isSealed, IsDamaged: m.isDamaged(), LossCount: m.lossCount,
 		ShardCount: uint64(m.totals.ShardCount), StoredBytes: m.totals.StoredBytes, InventoryDigest: m.totals.IntactDigest,
 		HasUnreadRecords: m.hasUnreadRecords(), IsUnreadable: errors.Is(m.loadErr, errFileUnreadable), HasFullHistory: m.hasFullHistory,
-		MayLackNoRecord: m.hasUnreadRecords() && m.loadErr == nil && !m.hasFormerFile && !m.hasLossEvidence,
+		MayLackNoRecord: m.mayLackNoRecord(),
 	}, nil
 }
 

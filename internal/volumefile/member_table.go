@@ -14,12 +14,14 @@ type Summary struct {
 	MemberCount               int
 	// OpenVolumeIDs and DamagedVolumeIDs are ascending.
 	OpenVolumeIDs, DamagedVolumeIDs []uint64
+	// UnreadOnlyVolumeIDs is pb.DiskReport.UnreadOnlyVolumeIds.
+	UnreadOnlyVolumeIDs []uint64
 }
 
 // memberState is what one member contributes to the Summary.
 type memberState struct {
-	storedBytes       int64
-	isOpen, isDamaged bool
+	storedBytes                     int64
+	isOpen, isDamaged, isUnreadOnly bool
 }
 
 // stateMutex guards the fields of a member from which its memberState derives. Unlock publishes a changed state, so
@@ -33,6 +35,7 @@ type stateMutex struct {
 func (l *stateMutex) Unlock() {
 	m := l.member
 	state := memberState{storedBytes: m.totals.StoredBytes, isOpen: !m.isSealed, isDamaged: m.isDamaged()}
+	state.isUnreadOnly = m.totals.DamagedCount == 0 && m.mayLackNoRecord()
 	if state != l.published {
 		l.published = state
 		m.store.members.setState(m, state)
@@ -54,14 +57,14 @@ func (s memberSet) setPresence(member *Member, isPresent bool) {
 // memberTable holds the members of a Store. It maintains the totals and subsets that heartbeats and periodic work read,
 // so that their cost does not grow with the number of sealed members. It ignores updates of a member that it does not hold.
 type memberTable struct {
-	mutex                                    sync.RWMutex
-	all, open, damaged, archive, reclaimable memberSet
-	storedBytes, archiveBytes                int64
+	mutex                                                sync.RWMutex
+	all, open, damaged, unreadOnly, archive, reclaimable memberSet
+	storedBytes, archiveBytes                            int64
 }
 
 func newMemberTable() *memberTable {
 	return &memberTable{
-		all: memberSet{}, open: memberSet{}, damaged: memberSet{}, archive: memberSet{}, reclaimable: memberSet{},
+		all: memberSet{}, open: memberSet{}, damaged: memberSet{}, unreadOnly: memberSet{}, archive: memberSet{}, reclaimable: memberSet{},
 	}
 }
 
@@ -115,6 +118,7 @@ func (t *memberTable) countState(member *Member, state memberState) {
 	member.countedBytes = state.storedBytes
 	t.open.setPresence(member, state.isOpen)
 	t.damaged.setPresence(member, state.isDamaged)
+	t.unreadOnly.setPresence(member, state.isUnreadOnly)
 }
 
 func (t *memberTable) setReclaimable(member *Member, isReclaimable bool) {
@@ -153,5 +157,6 @@ func (s *Store) GetSummary() Summary {
 	return Summary{
 		StoredBytes: t.storedBytes, ArchiveBytes: t.archiveBytes, MemberCount: len(t.all),
 		OpenVolumeIDs: slices.Sorted(maps.Keys(t.open)), DamagedVolumeIDs: slices.Sorted(maps.Keys(t.damaged)),
+		UnreadOnlyVolumeIDs: slices.Sorted(maps.Keys(t.unreadOnly)),
 	}
 }

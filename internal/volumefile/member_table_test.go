@@ -25,6 +25,9 @@ func requireCurrentSummary(t testing.TB, store *Store) {
 		if member.isDamaged() {
 			expected.DamagedVolumeIDs = append(expected.DamagedVolumeIDs, member.volumeID)
 		}
+		if member.totals.DamagedCount == 0 && member.mayLackNoRecord() {
+			expected.UnreadOnlyVolumeIDs = append(expected.UnreadOnlyVolumeIDs, member.volumeID)
+		}
 		member.mutex.Mutex.Unlock() // stateMutex.Unlock would correct an outdated Summary.
 	}
 	require.Equal(t, expected, store.GetSummary())

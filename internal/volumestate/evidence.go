@@ -113,6 +113,7 @@ func (e *Evidence) RepeatComparisons() { e.compared, e.hasInvalidatedLagging = 0
 // RecordDamage notes members that have reported damage.
 func (e *Evidence) RecordDamage(slots slotset.Set) {
 	e.damaged |= slots
+	e.keepingUnread &^= slots
 	e.fullHistory &^= slots
 	e.verified &^= slots
 }
@@ -135,7 +136,7 @@ func (e *Evidence) EndRepair(slot int, keepsUnreadBlocks bool) {
 // RecordKeptUnreadBlocks follows RecordCompleteMembers for a member whose only damage is unread blocks that a quarantine keeps.
 func (e *Evidence) RecordKeptUnreadBlocks(slots slotset.Set) { e.keepingUnread |= slots &^ e.unproven }
 
-// GetKeepingUnreadSlots returns the members whose reports of damage the caller ignores. It repairs them periodically instead.
+// GetKeepingUnreadSlots returns the members whose reports of unread blocks the caller ignores. It repairs them periodically instead.
 func (e *Evidence) GetKeepingUnreadSlots() slotset.Set { return e.keepingUnread }
 
 // ClearDamage follows a repair of slot. The member reports any damage that remains.

@@ -14,7 +14,7 @@ The controller repairs the member every 30 s: that restores a hidden chunk once 
 - Discarding the block: if the other members are old images, it can hold an acknowledged write.
 - Moving the member: a cluster of three nodes has no other disk, and the former member would block the same checks.
 
-**Cost.** The member's heartbeat always lists it as damaged, so further damage in it counts only from the next of those repairs. Its deleted shards are not compacted meanwhile.
+**Cost.** The member's deleted shards are not compacted meanwhile.
 A member whose digest shows a hidden record, or whose whole file is unreadable, still keeps its volume degraded.
 
 **Test.** `TestUnreadableLastBlockIsKeptWithoutDegradingItsVolume`, in which the block does hide the last copy of a quarantined chunk.

@@ -214,7 +214,11 @@ func (s *scheduler) observeReportedMembers(d *disk) {
 		if v == nil {
 			continue
 		}
-		if slots := v.getSlotsOn(d) &^ (v.getEvidence().GetDamagedSlots() | v.getEvidence().GetKeepingUnreadSlots()); slots != 0 {
+		slots := v.getSlotsOn(d) &^ v.getEvidence().GetDamagedSlots()
+		if _, isUnreadOnly := slices.BinarySearch(d.report.UnreadOnlyVolumeIds, id); isUnreadOnly {
+			slots &^= v.getEvidence().GetKeepingUnreadSlots()
+		}
+		if slots != 0 {
 			v.getEvidence().RecordDamage(slots)
 			v.retryAt = max(v.retryAt, v.repairedAt+damageReportLag)
 			s.allocator.closeVolume(id, 0)

@@ -42,3 +42,30 @@ func TestFormerMemberIsUsedAfterFilesAreDeletedFromRunningNodes(t *testing.T) {
 		})
 	}
 }
+
+func TestFurtherDamageOfAMemberWithKeptUnreadBlocksCountsAtOnce(t *testing.T) {
+	runSimulation(t, 3, 1, func(s *simulator) {
+		volumeID := s.addSealedVolume(1, 0, 1, 2)
+		reportDamage := func(unreadOnlyVolumeIDs ...uint64) {
+			s.changeNode(0, func(n *simulatedNode) {
+				for _, d := range n.disks {
+					d.damagedVolumeIDs, d.unreadOnlyVolumeIDs = []uint64{volumeID}, unreadOnlyVolumeIDs
+				}
+			})
+		}
+		s.startPlanner()
+		advanceTime(time.Minute)
+		s.takeRepairs()
+		reportDamage(volumeID)
+		advanceTime(10 * time.Second)
+		require.Len(s.t, s.takeRepairs(), 1)
+		require.NoError(s.t, s.planner.CheckStop("storage-1"))
+
+		s.stallRepairs(func(*pb.RepairMemberRequest) bool { return true })
+		reportDamage()
+		advanceTime(3 * time.Second)
+		require.Len(s.t, s.takeRepairs(), 1)
+		require.EqualValues(s.t, 1, s.planner.GetStatus().DegradedCount)
+		require.Error(s.t, s.planner.CheckStop("storage-1"))
+	})
+}

@@ -211,7 +211,7 @@ func (s *scheduler) planAction(v *volume) action {
 	if v.lacksCopies && v.isSealed && !s.awaitsAdoption(v.id) && isDue(v.widenAt) {
 		return action{kind: actionWiden, priority: priorityMove}
 	}
-	// The read errors or the quarantine may have ended, and the member's reports cannot show further damage.
+	// The read errors or the quarantine may have ended.
 	if keeping := v.getEvidence().GetKeepingUnreadSlots() & assessment.Usable; keeping != 0 && isDue(v.repairedAt+maxRetryDelay) {
 		slot := slices.Collect(keeping.ListSlots())[s.random.IntN(keeping.GetCount())]
 		return action{kind: actionHeal, priority: priorityMove, slot: slot, target: v.disks[slot]}

@@ -71,6 +71,7 @@ func (s *simulator) RepairMember(ctx context.Context, address string, request *p
 		rebuilt.ShardCount = target.members[record.Id].GetShardCount()
 		result := &pb.VolumeTaskResult{Volume: record, CompleteSlots: 1 << request.Slot}
 		result.NeedsScan = request.ReliesOnScan && !request.IsUnreferenced
+		result.KeepsUnreadBlocks = slices.Contains(target.unreadOnlyVolumeIDs, record.Id)
 		for slot := range record.Members {
 			source := s.findMember(record, slot)
 			rebuilt.StoredBytes = max(rebuilt.StoredBytes, source.GetStoredBytes())

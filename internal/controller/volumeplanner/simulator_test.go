@@ -35,8 +35,8 @@ type simulatedDisk struct {
 	isLoading bool
 	// bootID is 0 for the boot of the node.
 	bootID uint64
-	// damagedVolumeIDs is sent in each heartbeat.
-	damagedVolumeIDs []uint64
+	// damagedVolumeIDs and unreadOnlyVolumeIDs are sent in each heartbeat.
+	damagedVolumeIDs, unreadOnlyVolumeIDs []uint64
 }
 
 func (d *simulatedDisk) getUsedBytes() int64 {
@@ -323,7 +323,7 @@ func (s *simulator) ListStorageNodes() (statuses []*pb.NodeStatus) {
 			for _, id := range slices.Sorted(maps.Keys(n.disks)) {
 				report := &pb.DiskReport{DiskId: id, BootId: n.disks[id].bootID, CapacityBytes: simulatedCapacity, IsFailed: n.disks[id].isFailed}
 				report.Syncs = &pb.SyncTotals{RunningUs: n.writeAge.Microseconds()}
-				report.DamagedVolumeIds = n.disks[id].damagedVolumeIDs
+				report.DamagedVolumeIds, report.UnreadOnlyVolumeIds = n.disks[id].damagedVolumeIDs, n.disks[id].unreadOnlyVolumeIDs
 				for _, member := range n.disks[id].members {
 					report.StoredBytes += member.StoredBytes
 					if !member.IsSealed {

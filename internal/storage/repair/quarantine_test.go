@@ -172,3 +172,32 @@ func TestUnreadableLastBlockIsKeptWithoutDegradingItsVolume(t *testing.T) {
 		})
 	}
 }
+
+func TestHeartbeatTellsAnUnreadableLastBlockFromFurtherDamage(t *testing.T) {
+	t.Parallel()
+	for name, addDamage := range map[string]func(*cluster, *testChunk){
+		"flipped bit":  func(c *cluster, chunk *testChunk) { c.flipShardBit(0, chunk, payloadDistance) },
+		"removed file": func(c *cluster, _ *testChunk) { require.NoError(c.t, os.Remove(c.getMemberPath(0))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.openVolume(1, 2)
+			chunks := append(c.storeChunks(2, smallSize), c.storeChunks(1, smallSize)...)
+			crashImage := c.saveImage(0)
+			content, err := os.ReadFile(c.getMemberPath(0))
+			require.NoError(t, err)
+			c.nodes[0].fileSystem.unreadableBytes.Store(new(content[len(content)-64:]))
+			c.restartNode(0, crashImage)
+			getReport := func() *pb.DiskReport {
+				_, _ = c.getMemberInfo(0) // It loads the member, or finds that its file is missing.
+				return c.nodes[0].service.ListDisks()[0]
+			}
+			require.Equal(t, []uint64{volumeID}, getReport().UnreadOnlyVolumeIds)
+
+			addDamage(c, chunks[0])
+			c.waitUntil("the report shows further damage", func() bool { return len(getReport().UnreadOnlyVolumeIds) == 0 })
+			require.Equal(t, []uint64{volumeID}, getReport().DamagedVolumeIds)
+		})
+	}
+}
