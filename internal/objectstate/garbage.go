@@ -255,7 +255,9 @@ func (r *reader) getChunkState(request *pb.CheckChunks, chunk *pb.ChunkReference
 		r.hasRecord(keys.ColumnGarbage, chunk.Owner.RangeKey, makeMovedChunkID(chunk, request.VolumeId)):
 		return pb.ChunkState_CHUNK_STATE_UNDECIDED
 	// A lost move matters only while its part exists. The write's own start decides whether its commit may be lost too.
-	case reencodingUptime != 0 && r.isQuarantined(request.VolumeId, reencodingUptime) && r.hasPartOfWrite(chunk):
+	// Before cluster version 6 the part is ignored, because the answer is compared with those of earlier releases.
+	case reencodingUptime != 0 && r.isQuarantined(request.VolumeId, reencodingUptime) &&
+		(r.state.FormatVersion < clusterversion.Version6 || r.hasPartOfWrite(chunk)):
 		return pb.ChunkState_CHUNK_STATE_QUARANTINED
 	}
 	return state

@@ -79,9 +79,18 @@ func (t *transaction) listQuarantinedWrites(id *pb.GarbageID, record *pb.Garbage
 		return nil
 	}
 	for _, chunk := range t.collectChunks(makeRecordKey(keys.ColumnGarbage, id.RangeKey, id.Id), record).Chunks {
-		if t.isQuarantined(chunk.VolumeID, chunk.WriteID.GetStartUptime()) {
+		start := chunk.WriteID.GetStartUptime()
+		if t.isQuarantined(chunk.VolumeID, start) || t.version >= clusterversion.Version6 && t.mayHaveLeftQuarantinedVolume(start) {
 			writeIDs = append(writeIDs, chunk.WriteID)
 		}
 	}
 	return slices.Compact(writeIDs)
+}
+
+// mayHaveLeftQuarantinedVolume reports whether a write with this start has survived a recovery whose quarantine covers it. A
+// conversion may have moved its chunks to a later volume since, and no record names the former one.
+func (r *reader) mayHaveLeftQuarantinedVolume(start int64) bool {
+	recovery := r.state.Recovery
+	return recovery.GetLastQuarantinedVolumeId() != 0 && recovery.QuarantineStartUptimeUs <= start &&
+		start <= recovery.LossStartUptimeUs+object.MaxWriteIDLead.Microseconds()
 }
