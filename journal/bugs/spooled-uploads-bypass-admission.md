@@ -21,4 +21,16 @@ and the retry adds the same work again. So a continuation now waits as long as i
 
 Its retry, and any other new upload of that bucket, is refused before its body once the oldest received body has waited 20 s, which is the time that the new one would be allowed to wait behind it.
 That refuses nothing that succeeded before, and no other tenant. `TestSpooledUploadsAreStoredAndLaterOnesAreRefusedBeforeTheirBodies` replaces the test of the known issue, in simulated time.
-The run with 360 agents was not repeated.
+
+## Open: the late refusals became late answers
+
+A review noticed that the run with 360 agents had not been repeated. The repetition had 4 storage nodes, with `tc` limiting the traffic to each to 100 Mbit/s, and one run of each kind:
+
+| Clients | Stored | Refused before the body | After the body |
+|---|---|---|---|
+| No timeout, one attempt | 338 | 22 | No refusal. The answer took 67 s in the median and up to 135 s; 186 took over 60 s |
+| A read timeout of 60 s and 5 attempts, on starved cores | 160 | 1,004 attempts | No refusal, and 13 timeouts |
+
+The links were saturated, and the listing had as many objects as were acknowledged. But a client with the 60 s of boto3 and the AWS CLI gives up on such an answer, and sends its body again.
+No fix was tried beyond the two above. An interim `100 Continue` might keep some clients waiting; that was not tested.
+`TestKnownIssueSpooledUploadIsAnsweredAfterTheClientTimeout` shows the wait.
