@@ -61,6 +61,17 @@ The review also read 80 removed or changed tests: 15 had lost their subject, 57 
 
 The helper `dropStaleMember` sends only `COMPARE`, and `startPlannerWithUnreadRecords` stalls all scans.
 
+They were restored later, and found no bug:
+
+| Check | Test |
+|---|---|
+| `IncompleteSlots` | `TestRepairNamesTheFalselyCompleteMembers`, for referenced and quarantined chunks. A repair no longer disputes an uncommitted chunk, because the scan waits for its commit |
+| An uncommitted torn shard | The two tests again, and `TestScanDoesNotReportATruncatedCopyThatIsNeverCommitted` |
+| A falsely complete member | `TestFalselyCompleteMemberDoesNotOutvoteAnUnreadRecord` |
+| The refused drop | The same test again, with `COMPARE` and `KEEP` |
+| `UnavailableCause` | It is empty by design while the disk of a decommissioned node may exist. The tests require that, and a `BlockingCause` that names the volume and the node |
+| The stalled scans | They run, with a scanner that agrees with the mocked repairs |
+
 ## The number became a set
 
 `TestAcceptanceCoversNoOtherChunksOfTheSameCount` showed the remaining gap: after one deletion and one new loss between two scans, the node was released without the flag.
