@@ -25,6 +25,9 @@
 **Fix.** The archive's collector writes each blob of such a volume again under the same name. It deletes the former one after two listings with a durable copy, so that no concurrent listing misses both.
 The sweep retires the emptied volume, which counts as remaining until then.
 
+A second tester found that this went on during an outage, while `status` called the conversion paused. With fewer than 8 live nodes the blobs became copies, which took over twice the space
+and were never coded again. A pass now deletes such a copy and ends, as it does for another outdated code.
+
 **Rejected.** A new snapshot of each affected range: it reads the range, and does not cover the blobs of ranges that have split or diverged.
 
 **Cost.** A conversion takes at least 30 s. A partly written blob keeps its volume until the collector deletes it, after 15 minutes.

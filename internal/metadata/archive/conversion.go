@@ -77,7 +77,8 @@ func (c *collection) copyBlobs(ctx context.Context, sources []archivestore.Blob,
 		if err != nil {
 			return err
 		}
-		if isOutdated(written) { // No volume of the code is open yet.
+		// No volume of the code is open yet, or too few nodes are live for it. Nothing would re-encode a replicated blob.
+		if dataCount, _ := object.GetArchiveCode(written.Address.VolumeId); dataCount == 1 || isOutdated(written) {
 			return c.Blobs.DeleteBlobs(ctx, []archivestore.Blob{written})
 		}
 	}

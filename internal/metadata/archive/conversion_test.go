@@ -33,6 +33,8 @@ func TestConversionMovesBlobsOnceTheirCopiesAreDurable(t *testing.T) {
 	require.Equal(t, []uint64{formerID}, runPass(), "no conversion is ordered")
 	settings.Conversion, store.VolumeID = &pb.Conversion{Code: settings.ErasureCode}, formerID
 	require.Equal(t, []uint64{formerID}, runPass(), "no volume of the code is open")
+	store.VolumeID = object.NewArchiveVolumeID(1, 3)
+	require.Equal(t, []uint64{formerID}, runPass(), "only replicated volumes are open")
 	store.VolumeID = currentID
 	require.Equal(t, []uint64{formerID, currentID}, runPass())
 
