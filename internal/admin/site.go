@@ -139,23 +139,25 @@ func (c *Client) WaitForSecondary(ctx context.Context, bucket string, timeout ti
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	feed := feedclient.Client{Query: c.Metadata.Query}
+	// earlier is the report of the secondary from before cut was opened.
 	var cut *pb.FeedCut
-	for ; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, linkPollInterval) {
-		if cut == nil {
-			_, cut, _ = feed.WaitForCut(ctx, status.BucketId)
+	var earlier *pb.PullStatus
+	for needsCut := true; ctx.Err() == nil; _ = clock.WaitForDuration(ctx, linkPollInterval) {
+		if needsCut {
+			if _, opened, err := feed.WaitForCut(ctx, status.BucketId); err == nil {
+				cut, earlier, needsCut = opened, status.Pull, false
+			}
 		}
 		if links, err = c.ListLinks(ctx, bucket); err != nil {
 			continue
 		}
 		status = links[0]
-		if pull := status.Pull; cut != nil && pull.IsComplete && pull.CutEpoch == link.Epoch && pull.Cut.GetRound() >= cut.Round {
-			if object.CoversCut(pull.Cut, cut) {
+		if pull := status.Pull; !needsCut && pull.IsComplete && pull.CutEpoch == link.Epoch && pull.Cut.GetRound() >= cut.Round {
+			if object.CoversCut(pull.Cut, cut) && excludesLostCut(earlier, link.Epoch, cut) {
 				return nil
 			}
-			// The time may have stepped back since the cut.
-			if _, later, err := feed.WaitForCut(ctx, status.BucketId); err == nil {
-				cut = later
-			}
+			// The time may have stepped back since the cut, or the report may be of a lost history.
+			needsCut = true
 		}
 	}
 	state, reason := getLinkState(status)
@@ -163,6 +165,12 @@ func (c *Client) WaitForSecondary(ctx context.Context, bucket string, timeout ti
 		reason = "the change feed has not reached the present"
 	}
 	return fmt.Errorf("site %q does not have every write of bucket %q after %s; state: %s. %s", link.Peer, bucket, timeout, state, reason)
+}
+
+// excludesLostCut reports whether earlier, a report from before cut was opened, shows that no cut of a lost history covers that one.
+// Such a cut has a later time too if the clocks were ahead.
+func excludesLostCut(earlier *pb.PullStatus, epoch uint32, cut *pb.FeedCut) bool {
+	return earlier.GetCut() != nil && (earlier.CutEpoch != epoch || !object.CoversCut(earlier.Cut, cut))
 }
 
 // WaitUntilRolesArchived returns once `recover` can undo no change of roles so far.

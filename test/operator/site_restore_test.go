@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -78,6 +80,36 @@ func TestCutOfALostHistoryCoversNoLaterWrite(t *testing.T) {
 	a.requireRefusal("does not have every write", "wait", bucket, "--timeout", "6s")
 	a.runSite("demote", bucket)
 	b.requireRefusal("does not have the last writes", "promote", bucket, "--timeout", "6s", "--accept-diverged")
+}
+
+// The lost cut has a later time than those of the restored primary, and a higher round.
+func TestCutOfALostHistoryFromAheadOfTheTimeCoversNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	offsetFile := filepath.Join(t.TempDir(), "offset")
+	a, b := startSite(t, "a", devtest.Options{Environment: []string{clockOffsetVariable + "=" + offsetFile}}), startSite(t, "b", devtest.Options{})
+	clocks := &clockedCluster{&failureFixture{T: t, cluster: a.cluster}, offsetFile}
+	a.inviteSite(b)
+	b.inviteSite(a)
+	createBucket(t, a.client)
+	a.runSite("replicate", bucket, "--to", "b")
+	a.runSite("wait", bucket)
+	a.copyDisks(syscall.SIGTERM, "", diskImageSuffix)
+	clocks.stepTime(10 * time.Minute)
+	for index := range lostWriteCount {
+		a.putVersion(fmt.Sprint("lost-", index), 10)
+	}
+	a.runSite("wait", bucket)
+	b.runSite("set", "a", "--paused=true")
+	clocks.setClocks(0)
+	a.copyDisks(syscall.SIGTERM, diskImageSuffix, "")
+
+	version := a.putVersion("image", 10)
+	a.requireRefusal("does not have every write", "wait", bucket, "--timeout", "6s")
+	a.runSite("demote", bucket)
+	b.requireRefusal("does not have the last writes", "promote", bucket, "--timeout", "6s", "--accept-diverged")
+	b.runSite("set", "a", "--paused=false")
+	b.runSite("promote", bucket, "--accept-diverged")
+	require.True(t, b.hasVersion("image", version))
 }
 
 func TestSecondaryOfARestoredPrimaryGetsEveryLaterWrite(t *testing.T) {

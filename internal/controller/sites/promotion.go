@@ -140,8 +140,16 @@ func (a *agent) waitForFinalCut(ctx context.Context, s assignment, promotion *pb
 	if a.manager.hasClusterVersion(clusterversion.Version6) {
 		promotion.DemotionId = state.DemotionId
 	}
+	earlier, err := a.makeReplica(s).ReadProgress(ctx)
+	if err != nil {
+		return s, err
+	}
 	// The peer's ranges have refused writes since before its state was read.
 	_, cut, err := source.WaitForCut(ctx)
+	// No cut from before this one can cover it, unless the peer has lost that history, and its clocks were ahead.
+	if err == nil && earlier.Epoch == link.Epoch && object.CoversCut(earlier.Cut, cut) {
+		return s, newPendingError("bucket %q does not have the last writes of site %q yet, which has been restored; see `rangestore site status`", name, link.Peer)
+	}
 	for isArchived := false; err == nil; {
 		var progress *pb.PullProgress
 		if progress, err = a.makeReplica(s).ReadProgress(ctx); err != nil {

@@ -62,9 +62,10 @@ func (w *Worker) findReplicatedUptime(ctx context.Context, bucketID uint64, requ
 			return replicatedUptime
 		}
 	}
-	uptime := w.options.Cluster.GetTime().GetUptimeUs()
+	uptime, reportedRound := w.options.Cluster.GetTime().GetUptimeUs(), w.readSecondaryRound(ctx, bucketID)
 	control, err := w.options.Feeds.RequestRound(ctx, bucketID)
-	if err != nil {
+	// A cut of a history that this site has lost would pass the checkpoint. One that is not reported yet can be such a cut too.
+	if err != nil || reportedRound == 0 || reportedRound > control.Round {
 		return replicatedUptime
 	}
 	w.checkpoints.Store(bucketID, feedCheckpoint{control.Round, uptime})

@@ -51,6 +51,33 @@ func TestLifecycleRemovesOnlyReplicatedVersions(t *testing.T) {
 	})
 }
 
+// The report of the secondary can be missing at first, and the rounds of the restored primary pass the lost one.
+func TestCutOfALostHistoryLetsLifecycleRemoveNothing(t *testing.T) {
+	lifecycle := &pb.Lifecycle{Rules: []*pb.LifecycleRule{{IsEnabled: true, NoncurrentDays: 1}}}
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{
+			Generation: 2, Versioning: pb.Versioning_VERSIONING_ENABLED, Lifecycle: lifecycle, FeedId: 1, Link: primaryLink,
+		}))
+		requireVersionCount := func(expected int, status *pb.PullStatus) {
+			t.Helper()
+			f.pullStatus.Store(status)
+			advanceTime(3 * lifecycleDay)
+			require.Equal(t, expected, f.CountRecords(keys.ColumnVersion))
+		}
+		advanceTime(lifecycleDay)
+		lost := &pb.PullStatus{IsComplete: true, CutEpoch: 2, Cut: &pb.FeedCut{Round: f.openRound().Round + 100}}
+		f.putObject("a")
+		f.putObject("a")
+		requireVersionCount(2, &pb.PullStatus{})
+		requireVersionCount(2, lost)
+		for round := uint64(0); round <= lost.Cut.Round; {
+			round = f.openRound().Round
+		}
+		requireVersionCount(2, lost)
+		requireVersionCount(1, &pb.PullStatus{IsComplete: true, CutEpoch: 2, Cut: f.openRound()})
+	})
+}
+
 func TestEmptyVersionOfALinkedBucketIsReclaimed(t *testing.T) {
 	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
 		require.Nil(t, f.ConfigureBucket(bucketID, &pb.BucketConfig{Generation: 2, Versioning: pb.Versioning_VERSIONING_ENABLED, Link: primaryLink}))
