@@ -15,6 +15,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rangestore/rangestore/internal/knownissue"
 )
 
 func TestStalledDestinationBlocksNoWriteAndLossIsCounted(t *testing.T) {
@@ -32,6 +34,30 @@ func TestStalledDestinationBlocksNoWriteAndLossIsCounted(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 17*len(record), len(content))
 		require.Contains(t, diagnostics.String(), "lost_count=3\n")
+	})
+}
+
+type countingWriter struct{ size atomic.Int64 }
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.size.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// A request is acknowledged once Write has returned, so a crash loses every record that the destination lacks by then.
+func TestKnownIssueCrashLosesTheLastAuditRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const record, recordCount = "record\n", 2 * flushBurstCount
+		var destination countingWriter
+		writer := NewMainWriter(&destination, newTextLogger)
+		for range recordCount {
+			_, _ = writer.Write([]byte(record))
+			synctest.Wait()
+		}
+		writtenCount := int(destination.size.Load()) / len(record)
+		writer.Close()
+		require.EqualValues(t, recordCount*len(record), destination.size.Load())
+		knownissue.RequireSymptom(t, writtenCount < recordCount, "the records of acknowledged requests are only in memory")
 	})
 }
 

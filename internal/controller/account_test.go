@@ -13,6 +13,7 @@ import (
 	"github.com/rangestore/rangestore/internal/accesscache"
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/object"
 	"github.com/rangestore/rangestore/internal/pb"
 	"github.com/rangestore/rangestore/internal/systemstate"
@@ -145,6 +146,28 @@ func TestUsageReportCountsOnceAcrossRetriesAndControllers(t *testing.T) {
 		requireCount(7)
 		report.ControllerId, report.Sequence = c.nodes[1].GetControllerID(), 2
 		requireCount(14)
+	})
+}
+
+func TestKnownIssueChangeOfControllerLosesReportedUsage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.createAccount()
+		const day = 20_000
+		sendReport := func(sequence uint64) {
+			report := &pb.UsageReport{ControllerId: c.nodes[1].GetControllerID(), ReporterId: 1, Sequence: sequence,
+				Days: []*pb.UsageDay{{AccountId: testAccountID, Day: day, RequestCount: 1}}}
+			c.requireControlResponse(&pb.ControlRequest{Operation: &pb.ControlRequest_ReportUsage{ReportUsage: report}})
+		}
+		sendReport(1)
+		time.Sleep(40 * time.Second)
+		sendReport(2)
+		c.setLeader(1)
+		time.Sleep(time.Minute)
+		query := &pb.AccountQuery{AccountId: testAccountID, Query: &pb.AccountQuery_ListUsage{ListUsage: &pb.DateRange{First: day, Last: day}}}
+		result, err := c.querySystem(c.ctx, keys.MakeSystemKey(), &pb.SystemQuery{Operation: &pb.SystemQuery_QueryAccount{QueryAccount: query}})
+		require.NoError(t, err)
+		knownissue.RequireSymptom(t, result.AccountRecords.UsageDays[0].RequestCount == 1, "the usage has 1 of 2 acknowledged reports")
 	})
 }
 

@@ -1,4 +1,4 @@
-# Eleven contradictions in the manual
+# Contradictions in the manual
 
 **Found by** a comparison of all its promises.
 
@@ -15,3 +15,17 @@
 | Bucket policies get 501 | Setting them does; reading reports that there is none |
 | SIGTERM lets requests finish | For 30 s |
 | The archive lags under 2 s, or under 10 s | The first is normal, and the second is the warning's threshold |
+
+## A second comparison, at cluster version 6
+
+An independent reader checked 19 further contradictions against the code. Two had gone with a rewrite, and two with fixes of `recover` and of the fence, apart from their remaining exceptions.
+
+| Subject | Resolution |
+|---|---|
+| No command drops data without `--accept-loss` | That holds for drains and decommissions. The commands for a disaster are now named |
+| The guarantees ignored a second site | They have a table of the cases beyond them |
+| A link never delays a write | No write waits for the peer. The feed can delay one by 250 ms |
+| The root key may do everything | A `Deny` restricts it. Exempting it would break policies that protect a bucket against it |
+| SSE-C honors `X-Forwarded-Proto` from any address | A forged header exposes only the client's own key. Requiring a trusted proxy would break existing deployments |
+| The help of `site prune` and `--skip-absent-witnesses` | The manual was right: locked versions are removed later, and the quorum counts witnesses |
+| Others | Absolute statements now link to their exceptions, and repeated figures were replaced by links |
