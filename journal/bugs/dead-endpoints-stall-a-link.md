@@ -20,3 +20,13 @@
 - **Wrong guess.** The first fix took a 503 for an answer, because an idle link had survived the partitioned gateway. A busy one had not.
 - **Rejected.** A longer avoidance only makes the stalls rarer. Waiting for the probes without a bound would delay the fence after an outage of the whole site.
 - **Tests.** `TestFailedEndpointsDelayOnlyOneRequest`, `TestRequestsWithAShortDeadlineAvoidFailedEndpoints`.
+
+## An endpoint that passes probes, but fails requests
+
+- **Found by** an independent tester of that fix, with one of 4 endpoints that dropped large packets, or could not reach its storage nodes.
+- **Cause.** The probe that follows a failure is small and reads no bytes. It ended the avoidance at once, where the previous release had waited 10 s.
+- **Fix.** After a failed request, an endpoint is the last choice among those that answer: for 10 s, and twice as long after each relapse, up to 5 minutes.
+  The median lag, in one run each, was 4 s with the previous release, 9.5 and 11.5 s with the first fix, and is now 1 s.
+- **Cost.** A recovered endpoint can stay unused for that long while others work. Each node still loses one timeout per backoff.
+- **Rejected.** Delaying the probes would leave no known working endpoint when the others fail.
+- **Tests.** `TestEndpointThatAnswersOnlyProbesDelaysFewRequests` had 71 stalls in 20 minutes, and now has under 10. `TestEndpointInBackoffServesOnceTheOthersFail` covers the fallback.

@@ -30,6 +30,8 @@ const (
 	refusesConnections endpointFault = "refuses connections"
 	hangs              endpointFault = "hangs"
 	isPartitioned      endpointFault = "is partitioned from its cluster"
+	// answersOnlyProbes is the effect of dropped large packets, or of a partition from the storage nodes.
+	answersOnlyProbes endpointFault = "answers only probes"
 )
 
 // fakeSite has endpointCount endpoints, of which the first failedCount have fault. All refuse the requests for unavailableBucket.
@@ -60,7 +62,7 @@ func (s *fakeSite) getCounts() (answeringCount, probeCount int) {
 
 func (s *fakeSite) RoundTrip(request *http.Request) (*http.Response, error) {
 	s.mutex.Lock()
-	isFailed := request.URL.Host < formatHost(s.failedCount)
+	isFailed := request.URL.Host < formatHost(s.failedCount) && (s.fault != answersOnlyProbes || request.ContentLength > 0)
 	if request.ContentLength == 0 {
 		s.probeCount++
 	} else if !isFailed {
@@ -72,7 +74,7 @@ func (s *fakeSite) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	arrival := time.After(roundTripTime)
-	if isFailed && s.fault == hangs {
+	if isFailed && (s.fault == hangs || s.fault == answersOnlyProbes) {
 		arrival = nil
 	} else if isFailed && s.fault == isPartitioned {
 		arrival = time.After(maxWaitDuration)
@@ -101,23 +103,25 @@ func (s *fakeSite) callSite(bucket string, timeout time.Duration) error {
 	return err
 }
 
-// runWithFailedEndpoints runs test for each endpointFault.
+func newFakeSite(t *testing.T, fault endpointFault, failedCount int) *fakeSite {
+	config := &pb.Peer{Name: "a"}
+	for index := range endpointCount {
+		config.Endpoints = append(config.Endpoints, "http://"+formatHost(index))
+	}
+	client, err := NewClient(config, "key")
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	site := &fakeSite{client: client, fault: fault}
+	client.transport.RegisterProtocol("http", site)
+	site.setFailedCount(failedCount)
+	return site
+}
+
+// runWithFailedEndpoints runs test for each endpointFault that fails probes too.
 func runWithFailedEndpoints(t *testing.T, failedCount int, test func(*testing.T, *fakeSite)) {
 	for _, fault := range []endpointFault{refusesConnections, hangs, isPartitioned} {
 		t.Run(string(fault), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				config := &pb.Peer{Name: "a"}
-				for index := range endpointCount {
-					config.Endpoints = append(config.Endpoints, "http://"+formatHost(index))
-				}
-				client, err := NewClient(config, "key")
-				require.NoError(t, err)
-				defer client.Close()
-				site := &fakeSite{client: client, fault: fault}
-				client.transport.RegisterProtocol("http", site)
-				site.setFailedCount(failedCount)
-				test(t, site)
-			})
+			synctest.Test(t, func(t *testing.T) { test(t, newFakeSite(t, fault, failedCount)) })
 		})
 	}
 }
@@ -140,6 +144,43 @@ func TestFailedEndpointsDelayOnlyOneRequest(t *testing.T) {
 		}
 		answeringCount, _ = site.getCounts()
 		require.Equal(t, endpointCount, answeringCount, "the endpoints that have returned get no requests")
+	})
+}
+
+func TestEndpointThatAnswersOnlyProbesDelaysFewRequests(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Minute
+		site, stallCount := newFakeSite(t, answersOnlyProbes, 1), 0
+		sendRequests := func(duration time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second) {
+				startedAt := time.Now()
+				require.NoError(t, site.callSite("backups", time.Hour))
+				if time.Since(startedAt) >= stallTimeout {
+					stallCount++
+				}
+			}
+		}
+		sendRequests(duration)
+		require.Less(t, stallCount, 10)
+
+		site.setFailedCount(0)
+		sendRequests(6 * time.Minute)
+		answeringCount, _ := site.getCounts()
+		require.Equal(t, endpointCount, answeringCount, "the endpoint that has recovered gets no requests")
+	})
+}
+
+func TestEndpointInBackoffServesOnceTheOthersFail(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		site := newFakeSite(t, refusesConnections, endpointCount-1)
+		last := site.client.endpoints[endpointCount-1]
+		last.backoffEnd = time.Now().Add(time.Hour)
+		for range 100 {
+			require.NoError(t, site.callSite("backups", time.Second))
+			time.Sleep(time.Second)
+		}
 	})
 }
 

@@ -11,6 +11,8 @@ const (
 	probeInterval = 10 * time.Second
 	// maxProbeWait bounds how long requests wait for the first answer to the probes that follow a failure.
 	maxProbeWait = time.Second
+	// maxBackoff bounds endpoint.backoff, which is reset after that long without a failure.
+	maxBackoff = 5 * time.Minute
 )
 
 type endpoint struct {
@@ -18,6 +20,18 @@ type endpoint struct {
 	// endpointSet.mutex guards these. isAvoided lasts until an answer other than ServiceUnavailable.
 	isAvoided, isProbing bool
 	probedAt             time.Time
+	// Until backoffEnd, other endpoints that answer are preferred, because one that fails requests can still pass a probe.
+	backoff    time.Duration
+	backoffEnd time.Time
+}
+
+// startBackoff doubles the backoff at each relapse.
+func (e *endpoint) startBackoff() {
+	if time.Since(e.backoffEnd) > maxBackoff {
+		e.backoff = 0
+	}
+	e.backoff = min(max(2*e.backoff, probeInterval), maxBackoff)
+	e.backoffEnd = time.Now().Add(e.backoff)
 }
 
 // endpointSet spreads requests over the endpoints that answer. Only probes go to the others, because a request waits
@@ -47,13 +61,14 @@ func (s *endpointSet) chooseEndpoint(ctx context.Context) (_ *endpoint, isAvoide
 		s.mutex.Lock()
 	}
 	s.startDueProbes()
-	// The last step, one beyond a full cycle, rotates among avoided endpoints.
-	for range len(s.endpoints) + 1 {
-		if s.nextIndex = (s.nextIndex + 1) % len(s.endpoints); !s.endpoints[s.nextIndex].isAvoided {
+	// The first cycle also skips the endpoints in backoff. The last step, one beyond both cycles, rotates among avoided endpoints.
+	var chosen *endpoint
+	for step := range 2*len(s.endpoints) + 1 {
+		s.nextIndex = (s.nextIndex + 1) % len(s.endpoints)
+		if chosen = s.endpoints[s.nextIndex]; !chosen.isAvoided && (step >= len(s.endpoints) || time.Now().After(chosen.backoffEnd)) {
 			break
 		}
 	}
-	chosen := s.endpoints[s.nextIndex]
 	return chosen, chosen.isAvoided
 }
 
@@ -79,6 +94,9 @@ func (s *endpointSet) recordFailure(failed *endpoint, isCertain bool) {
 	defer s.mutex.Unlock()
 	if failed.isAvoided || len(s.endpoints) == 1 {
 		return
+	}
+	if isCertain {
+		failed.startBackoff()
 	}
 	areAllAvoided := true
 	for _, other := range s.endpoints {
