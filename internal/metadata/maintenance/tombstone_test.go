@@ -7,6 +7,7 @@ import (
 
 	"github.com/rangestore/rangestore/internal/clusterversion"
 	"github.com/rangestore/rangestore/internal/keys"
+	"github.com/rangestore/rangestore/internal/knownissue"
 	"github.com/rangestore/rangestore/internal/objectstate/objectstatetest"
 	"github.com/rangestore/rangestore/internal/pb"
 )
@@ -121,6 +122,22 @@ func TestWriteAfterTheQuarantineLeavesNoMark(t *testing.T) {
 		advanceTime(2 * reclaimDelay)
 		require.True(t, f.isDeleted(part))
 		require.Zero(t, f.CountRecords(keys.ColumnPart))
+	})
+}
+
+func TestKnownIssueMarkOfAReclaimedWriteOutlastsItsQuarantine(t *testing.T) {
+	runWithWorker(t, nil, func(t *testing.T, f *fixture) {
+		f.clusterVersion.Store(clusterversion.Version6)
+		uploadID, part := f.startUpload("a", healthyVolumeID)
+		f.recoverAndResume()
+		f.applyCommand("a", objectstatetest.NewAbort(f.GetTime(), uploadID))
+		advanceTime(2 * reclaimDelay)
+		require.True(t, f.isDeleted(part))
+
+		operation := &pb.Command_EndQuarantine{EndQuarantine: &pb.EndQuarantine{Epoch: recoveryEpoch}}
+		f.applyCommand("a", &pb.Command{RequiredVersion: clusterversion.Version5, Operation: operation})
+		advanceTime(2 * commitFloor)
+		knownissue.RequireSymptom(t, f.CountRecords(keys.ColumnPart) > 0, "a range without objects or a quarantine keeps a part record")
 	})
 }
 
