@@ -25,6 +25,7 @@ func TestKeyThatMissedManyRotationsMayBeSuperseded(t *testing.T) {
 	oldest, newest := wrappedKeys[0], wrappedKeys[rotationCount]
 	require.False(t, IsSuperseded(oldest, newest), "its digest has had no space")
 	require.True(t, IsSuperseded(wrappedKeys[1], newest), "the key lists its last 16 predecessors")
+	require.True(t, IsSuperseded(wrappedKeys[1], newest), "the key lists its last 16 predecessors")
 	for index, older := range wrappedKeys[:rotationCount] {
 		require.True(t, MayBeSuperseded(older, newest), "rotation %d", index)
 		require.False(t, MayBeSuperseded(newest, older), "rotation %d", index)

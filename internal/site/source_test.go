@@ -80,6 +80,7 @@ func TestInvalidChangeBlocksTheLinkAndChangesNothing(t *testing.T) {
 	}{
 		"other ETag":    {func(change *pb.Change) { change.Version.Etag.Digest[0]++ }, "other content under that version ID"},
 		"other size":    {func(change *pb.Change) { change.Version.Size++ }, "other content under that version ID"},
+		"no tag":        {func(change *pb.Change) { change.Version.Id.Tag = 0 }, "other content under that version ID"},
 		"delete marker": {func(change *pb.Change) { change.Version = &pb.Version{Id: change.Version.Id, IsDeleteMarker: true} }, "other content under that version ID"},
 		"later epoch": {func(change *pb.Change) {
 			change.Version.Id.Sequence = object.MakeVersionSequence(&pb.Link{Epoch: 3}, 1)
