@@ -35,16 +35,22 @@ type siteLoad struct {
 	winCount, restoreCount, mutationCount atomic.Int64
 	// images maps the version ID of each acknowledged image to its key, and winners an ETag to the manifestWrite that has replaced it.
 	images, winners sync.Map
-	// doubtfulImages has the version IDs of the images that a recovery may have lost, and forcedEpochs the epochs that a forced promotion has ended.
+	// doubtfulImages has the version IDs of the images that a recovery has lost, and forcedEpochs the epochs that a forced promotion has ended.
 	doubtfulImages, forcedEpochs sync.Map
 }
 
-// excuseLostWrites follows a recovery of the primary. Every promise holds again for the later writes.
-func (l *siteLoad) excuseLostWrites() {
-	for id := range l.images.Range {
-		l.doubtfulImages.Store(id, nil)
+// excuseLostWrites follows a recovery of primary. Every promise holds again for the writes that it has kept, and for later ones.
+func (l *siteLoad) excuseLostWrites(primary *testSite) {
+	for id, key := range l.images.Range {
+		if !primary.hasVersion(key.(string), new(id.(string))) {
+			l.doubtfulImages.Store(id, nil)
+		}
 	}
-	l.winners.Clear()
+	for etag, winner := range l.winners.Range {
+		if write := winner.(manifestWrite); !primary.hasVersion(write.key, &write.versionID) {
+			l.winners.CompareAndDelete(etag, winner)
+		}
+	}
 	l.isRecovering.Store(false)
 }
 
@@ -56,8 +62,8 @@ func (l *siteLoad) mayHaveLostImage(versionID string) bool {
 
 // manifestWrite is a conditional write that has succeeded.
 type manifestWrite struct {
-	imageID string
-	epoch   uint32
+	imageID, key, versionID string
+	epoch                   uint32
 }
 
 // mayBothWin reports whether a forced promotion or a recovery can have lost one of two writes.
@@ -114,7 +120,7 @@ func (l *siteLoad) backUpImage(ctx context.Context, client *s3.Client) {
 	l.winCount.Add(1)
 	sequence, _ := object.ParseLocalID(*manifest.VersionId)
 	epoch, _ := object.SplitVersionSequence(sequence)
-	write := manifestWrite{*image.VersionId, epoch}
+	write := manifestWrite{*image.VersionId, *update.Key, *manifest.VersionId, epoch}
 	if other, found := l.winners.Swap(*update.IfMatch, write); found && !l.mayBothWin(other.(manifestWrite), write) {
 		l.t.Errorf("the manifests of %s and %s have both replaced ETag %s", other.(manifestWrite).imageID, *image.VersionId, *update.IfMatch)
 	}

@@ -115,12 +115,14 @@ func (e *siteEvents) recoverSite(site *testSite) {
 	if site == e.primary {
 		e.load.isRecovering.Store(true)
 		e.mayHaveLostWrites = true
-		defer e.load.excuseLostWrites()
 	}
 	e.sleepRandomly()
 	eraseNodes(e.T, site.cluster, "metadata-0")
 	o.runRecover()
 	site.cluster.RunCommand(e, "range", "resume-deletions")
+	if site == e.primary {
+		e.load.excuseLostWrites(site)
+	}
 }
 
 var etagPattern = regexp.MustCompile(`"[0-9a-f]{32}(-\d+)?"`)
@@ -149,8 +151,18 @@ func (e *siteEvents) requireEqualSites() {
 	require.Empty(e, remainingDiverged)
 }
 
-// Clients write to both sites throughout. A failure prints the events, which the seed repeats; the clients' timing differs.
 func TestSitesConvergeAfterRandomEvents(t *testing.T) {
+	runSiteEvents(t, *siteEventCount, func(random *rand.Rand, names []string, _ int) string { return names[random.IntN(len(names))] })
+}
+
+// The default seed of the random events draws no recovery. Here both sites recover, and a forced promotion lies in between.
+func TestSitesConvergeAfterRecoveries(t *testing.T) {
+	names := []string{"split", "recover-primary", "rollback", "force", "unlink", "recover-secondary"}
+	runSiteEvents(t, len(names), func(_ *rand.Rand, _ []string, index int) string { return names[index] })
+}
+
+// runSiteEvents has clients write to both sites throughout. A failure prints the events, which the seed repeats; the clients' timing differs.
+func runSiteEvents(t *testing.T, eventCount int, chooseEvent func(random *rand.Rand, names []string, index int) string) {
 	a, b := startSites(t, devtest.Options{ChangeSettings: withoutReclaimDelay})
 	createBucket(t, a.client)
 	a.runSite("replicate", bucket, "--to", "b")
@@ -177,9 +189,9 @@ func TestSitesConvergeAfterRandomEvents(t *testing.T) {
 	for _, consumer := range consumers {
 		group.Go(func() { consumer.followFeed(ctx) })
 	}
-	for range *siteEventCount {
+	for index := range eventCount {
 		e.sleepRandomly()
-		name := names[e.random.IntN(len(names))]
+		name := chooseEvent(e.random, names, index)
 		t.Logf("%s: %s, with primary %s", time.Now().Format(time.StampMilli), name, e.primary.name)
 		require.Contains(t, events, name)
 		events[name]()
