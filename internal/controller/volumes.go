@@ -9,7 +9,8 @@ import (
 func newVolumePlanner(options Options, t *controllerTerm, recovery *pb.ClusterRecovery) volumePlanner {
 	majority := options.Metadata.RequireMajority()
 	scanner := referencescan.New(referencescan.Options{
-		Cluster: t, Ranges: majority, Members: referencescan.NewMemberClient(options.Client), Logger: options.Logger,
+		SplitSpan: t.directory.SplitSpan,
+		Cluster:   t, Ranges: majority, Members: referencescan.NewMemberClient(options.Client), Logger: options.Logger,
 		Checkpoints: referencescan.NewCheckpointClient(options.Client, t, options.Logger), VolumeEpoch: recovery.GetVolumeEpoch(),
 	})
 	return volumeplanner.New(volumeplanner.Options{

@@ -151,12 +151,24 @@ func newModel(t *testing.T, seed uint64, omitted omission) *model {
 
 // newScanner returns a Scanner with such small limits that every boundary occurs.
 func (m *model) newScanner() *Scanner {
-	scanner := New(Options{Cluster: m, Ranges: m, Members: m, Checkpoints: m, Logger: slog.New(slog.DiscardHandler)})
+	scanner := New(Options{Cluster: m, Ranges: m, Members: m, Checkpoints: m, SplitSpan: m.splitSpan, Logger: slog.New(slog.DiscardHandler)})
 	scanner.limits = limits{
 		pageChunkCount: 1 + m.random.Uint32N(12), extentPageCount: 1 + m.random.IntN(3), lookupBatchSize: 1 + m.random.IntN(8),
 		callCount: 1, checkpointInterval: 50 * time.Millisecond,
 	}
 	return scanner
+}
+
+// splitSpan returns the current ranges. Events during the scan's requests make them outdated.
+func (m *model) splitSpan(span keys.Span) (pieces []keys.Span) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key := span.Start; span.Contains(key); key = pieces[len(pieces)-1].End {
+		position := keys.AppendRecordKey(nil, keys.ColumnPart, key)
+		state := m.readPage(m.replicas[0], key, &pb.ScanReferences{Start: position, End: position})
+		pieces = append(pieces, keys.Span{Start: key, End: state.RangeEndKey})
+	}
+	return pieces
 }
 
 func (m *model) listRequests() (requests []Request) {

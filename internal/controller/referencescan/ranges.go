@@ -83,13 +83,36 @@ func (s *scan) visitRanges(ctx context.Context, covered *span, visit func(keys.R
 	return nil
 }
 
-// listSpans asks the ranges themselves, because the controller's directory is only a cache.
+// prefetchRangeStates reads the states at the presumed starts of the ranges concurrently. It omits those that fail.
+func (s *scan) prefetchRangeStates(ctx context.Context) (map[string]*pb.ReferencePage, error) {
+	var pieces []keys.Span
+	if s.SplitSpan != nil {
+		pieces = s.SplitSpan(keys.SpaceObject.GetSpan())
+	}
+	states := make(map[string]*pb.ReferencePage, len(pieces))
+	return states, s.runStep(ctx, "listing the ranges", len(pieces), s.callCount, func(ctx context.Context, index int) error {
+		if state, err := s.readRangeState(ctx, pieces[index].Start); err == nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			states[string(pieces[index].Start)] = state
+		}
+		return nil
+	})
+}
+
+// listSpans takes the end of each span from the range itself, because the controller's directory is only a cache.
 func (s *scan) listSpans(ctx context.Context) error {
-	s.progress.beginStep("listing the ranges", 0)
-	return s.visitRanges(ctx, &span{Span: keys.SpaceObject.GetSpan()}, func(key keys.RangeKey) (keys.RangeKey, error) {
-		state, err := s.readRangeState(ctx, key)
-		if err != nil {
-			return nil, err
+	prefetched, err := s.prefetchRangeStates(ctx)
+	if err != nil {
+		return err
+	}
+	return s.visitRanges(ctx, &span{Span: keys.SpaceObject.GetSpan()}, func(key keys.RangeKey) (_ keys.RangeKey, err error) {
+		state := prefetched[string(key)]
+		delete(prefetched, string(key))
+		if state == nil {
+			if state, err = s.readRangeState(ctx, key); err != nil {
+				return nil, err
+			}
 		}
 		if state.Recovery.GetIsUnreconciled() {
 			return nil, fmt.Errorf("the range of key %s was recovered, and is not reconciled yet", key)

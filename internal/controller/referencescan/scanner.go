@@ -44,6 +44,8 @@ type Options struct {
 	Ranges  Ranges
 	Members Members
 	Logger  *slog.Logger
+	// SplitSpan cuts a span at the presumed starts of its ranges. It may be nil, and its result outdated.
+	SplitSpan func(keys.Span) []keys.Span
 	// Checkpoints may be nil.
 	Checkpoints Checkpoints
 	// VolumeEpoch is pb.ClusterRecovery.VolumeEpoch. After a recovery an ID may name another volume than in a checkpoint.
