@@ -59,7 +59,8 @@ The model check of real stores has sets too, and every script of numbered boots 
 
 - With half or more of the witnesses lost, their decommission needs `--destroyed-storage-nodes`. With 2 of 4 it used to finish by itself, which was the unsafe case.
 - Likewise 2 of 4 hosts that return without their state keep serving, but no metadata node restarts until that command. The simulation found this: it erased 2 of 4 machines, and then cut the power.
-  It and the fault suite still erase those data disks, but now the state of a minority only.
+  For a while, it and the fault suite erased the state of a minority only. Both erase it all again, and their operator then runs that command.
+  `TestPowerLossAfterHalfOfTheWitnessesAreErased` and `TestHalfOfTheStorageNodesAreErased` have that history in every run.
 - `recover --skip-absent-nodes` needs all of 3 or 4 witnesses. Without that flag it keeps the old quorum. A margin there would refuse every recovery beside one stopped node of 4.
 - A store that is down while a dead witness leaves a set of 3 or 4 needs restart recovery. A second threshold for stores with a mark would have saved that for 4, and was left out.
 - A copy of the data directories alone is no copy of the cluster any more: the witnesses report it as rolled back, truthfully.

@@ -40,6 +40,8 @@
 //     join, nodes are drained, activated, decommissioned, replaced, restarted and moved, and settings change. Faults: Once
 //     status is healthy: a whole rack, as many erased disks as the code and the replicas allow, and the controller. Also
 //     asserts: Every version and lock is readable, and writes succeed, during each failure.
+//   - TestRackFailsAfterTheRemedyForACodeThatNeedsFourRacks and TestHalfOfTheStorageNodesAreErased. Two such failures that a
+//     random history rarely reaches. The operator applies the documented remedy.
 //   - TestRecoveryOfAllRanges. Load in the long run: 32 clients send every kind of request to their own keys throughout; the
 //     other workloads pause only for the 10 s before each failure. Faults: 5 times, every metadata disk and one storage disk are
 //     erased during splits, and `recover` runs. Also asserts: `verify` finds no damage; the reported lag is under 10 s (long run).

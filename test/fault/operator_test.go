@@ -5,13 +5,16 @@ package fault
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/test/fault/cluster"
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
@@ -76,13 +79,44 @@ func TestOperatorHistories(t *testing.T) {
 	}
 }
 
-func runOperatorHistory(t *testing.T, storageCount, roundCount int) {
+// The volumes are written on two racks, and three cannot protect them.
+func TestRackFailsAfterTheRemedyForACodeThatNeedsFourRacks(t *testing.T) {
+	t.Parallel()
+	h := startOperatorHistory(t, minCodedNodeCount)
+	h.runUntilSuccess("settings", "--erasure-code=6+2")
+	h.writeVersions()
+	require.NoError(t, h.cluster.WaitUntil(func() error {
+		if racks := h.listRequiredRacks(); len(racks) != maxRackCount {
+			return fmt.Errorf("the status asks for %d racks, expected %d", len(racks), maxRackCount)
+		}
+		return nil
+	}))
+	h.failRack()
+	h.waitUntilHealthy()
+	h.verifyAfterRestart()
+}
+
+func TestHalfOfTheStorageNodesAreErased(t *testing.T) {
+	t.Parallel()
+	h := startOperatorHistory(t, 4)
+	h.waitUntilHealthy()
+	h.failDisks()
+	h.waitUntilHealthy()
+	h.verifyAfterRestart()
+}
+
+func startOperatorHistory(t *testing.T, storageCount int) *operatorHistory {
 	h := &operatorHistory{rackCount: 2, toleratedDiskCount: parityCount, minMetadataCount: 3}
 	h.scenario = startScenario(t, cluster.Options{MetadataCount: 3, StorageCount: storageCount, GatewayCount: 1, RackCount: h.rackCount})
 	h.objects, h.locks = workload.NewObjects(h.getWorkloadConfig(), true), workload.NewLocks(h.getWorkloadConfig(), true)
 	h.setUpWorkloads(h.objects, sequentialLocks{h.locks})
 	h.startWorkloads()
 	h.writeVersions()
+	return h
+}
+
+func runOperatorHistory(t *testing.T, storageCount, roundCount int) {
+	h := startOperatorHistory(t, storageCount)
 	for range roundCount {
 		steps := listOperatorSteps()
 		for _, index := range h.random.Perm(len(steps)) {
@@ -301,23 +335,37 @@ func (h *operatorHistory) verifyDuringFailure() {
 	h.writeVersions()
 }
 
+var requiredDomainCountPattern = regexp.MustCompile(`at least (\d+) failure domains`)
+
+// listRequiredRacks returns as many racks as the status asks for.
+func (h *operatorHistory) listRequiredRacks() (racks []string) {
+	rackCount := failuredomain.MinProtectedCount
+	for _, match := range requiredDomainCountPattern.FindAllSubmatch(h.getStatus().Checks, -1) {
+		count, err := strconv.Atoi(string(match[1]))
+		require.NoError(h, err)
+		rackCount = max(rackCount, count)
+	}
+	for index := range rackCount {
+		racks = append(racks, formatRack(index))
+	}
+	return racks
+}
+
 // failRack adds nodes to the smallest racks while the status asks for that, and then kills a rack.
 func (h *operatorHistory) failRack() {
 	for attempt := 0; h.getStatus().HasCheck("failure_domains_insufficient"); attempt++ {
 		require.Less(h, attempt, 8, "more nodes do not end the check: %s", h.getStatus().Checks)
 		for _, role := range []cluster.Role{cluster.Metadata, cluster.Storage} {
-			racks := []string{formatRack(0), formatRack(1), formatRack(2)}
+			racks := h.listRequiredRacks()
+			if role == cluster.Metadata {
+				racks = racks[:failuredomain.MinProtectedCount]
+			}
 			rack := slices.MinFunc(racks, func(left, right string) int {
 				return len(h.listRack(left, role)) - len(h.listRack(right, role))
 			})
 			if len(h.listRack(rack, role)) < map[cluster.Role]int{cluster.Metadata: 2, cluster.Storage: 4}[role] {
 				h.addNode(role, rack)
 			}
-		}
-		// A volume of 5+2 or 6+2 from before the third rack needs a fourth, with two nodes.
-		if attempt == 4 {
-			h.addNode(cluster.Storage, formatRack(maxRackCount))
-			h.addNode(cluster.Storage, formatRack(maxRackCount))
 		}
 		h.waitUntilHealthy()
 	}
@@ -340,6 +388,7 @@ func (h *operatorHistory) failDisks() {
 	require.NoError(h, h.cluster.EraseDisks(nodes...))
 	h.verifyDuringFailure()
 	h.startNodes(nodes...)
+	require.NoError(h, h.cluster.NameDestroyedWitnesses(h.Context(), nodes...))
 }
 
 func (h *operatorHistory) failController() {

@@ -53,6 +53,8 @@ type cluster struct {
 	initialSettings                   *pb.Settings
 	// hasLostReplicas is set from the loss of a metadata disk until the cluster is healthy again.
 	hasLostReplicas bool
+	// destroyedAddresses is set from the loss of half of the witnesses until the cluster is healthy again.
+	destroyedAddresses []string
 }
 
 func startCluster(t *testing.T, seed uint64, logger *slog.Logger, settingsOverrides ...func(*pb.Settings)) *cluster {
@@ -128,11 +130,21 @@ func (c *cluster) startMachines(machines ...*machine) {
 		if m.isMetadata && c.hasLostReplicas {
 			// Restart recovery would wait for the lost replicas, so the operator states that the disk is not an old one.
 			c.waitUntil(func() error {
+				if c.destroyedAddresses != nil {
+					return c.nameDestroyedWitnesses()
+				}
 				_, err := c.admin.ConfirmDisks(c.Context(), m.address, admin.ConfirmOptions{})
 				return err
 			})
 		}
 	}
+}
+
+// nameDestroyedWitnesses is the remedy of docs/operate/restore-quorum.md.
+func (c *cluster) nameDestroyedWitnesses() error {
+	_, err := c.admin.ConfirmDisks(c.Context(), "", admin.ConfirmOptions{DestroyedAddresses: c.destroyedAddresses})
+	c.logEvent("name the destroyed witnesses %v: %v", c.destroyedAddresses, err)
+	return err
 }
 
 func (c *cluster) stopMachines(machines ...*machine) {
@@ -175,12 +187,15 @@ func (c *cluster) checkHealth() (*admin.Status, error) {
 		return nil, fmt.Errorf("cluster is not healthy: %+v", status.Checks)
 	}
 	c.logEvent("healthy")
-	c.hasLostReplicas = false
+	c.hasLostReplicas, c.destroyedAddresses = false, nil
 	return status, nil
 }
 
 func (c *cluster) waitUntilHealthy() (status *admin.Status) {
 	c.Helper()
+	if c.destroyedAddresses != nil {
+		c.waitUntil(c.nameDestroyedWitnesses)
+	}
 	c.waitUntil(func() (err error) {
 		status, err = c.checkHealth()
 		return err

@@ -47,7 +47,7 @@
 //   - Clock jump: One, half or all wall clocks move by up to 10 years, and stay there during later faults. With odd seeds, the
 //     operator confirms a jump of all clocks.
 //   - Empty disks, old disks: On a minority, once the cluster reports full redundancy. After an empty disk, restarted nodes get
-//     confirm-disk until a later fault starts in a healthy cluster.
+//     confirm-disk until a later fault starts in a healthy cluster. If 2 of 4 witnesses have lost their state, it names them.
 //   - Decommission: Replicas and members move off two nodes while a third restarts gracefully. The decommission is then
 //     canceled.
 //

@@ -132,22 +132,25 @@ func (s *simulation) waitForRedundancy() {
 
 func (s *simulation) eraseDisks() {
 	s.waitForRedundancy()
-	machines := s.selectMinority()
+	s.eraseMachines(s.selectMinority()...)
+}
+
+// eraseMachines restarts machines without their data and their witness state.
+func (s *simulation) eraseMachines(machines ...*machine) {
 	s.stopMachines(machines...)
-	// No promise holds once half of the witnesses have lost their state, so the others lose only their data disks.
-	erasableStateCount := (len(s.storageMachines) - 1) / 2
+	var witnessAddresses []string
 	for _, m := range machines {
-		former := m.disk
-		m.disk = newDisk(m.isMetadata)
-		if !m.isMetadata {
-			if erasableStateCount--; erasableStateCount < 0 {
-				require.NoError(s, copyWitnessState(former.storage, m.disk.storage))
-			}
+		if m.disk = newDisk(m.isMetadata); !m.isMetadata {
+			witnessAddresses = append(witnessAddresses, m.address)
 		}
 	}
 	s.holdFault()
 	s.startMachines(machines...)
 	s.hasLostReplicas = true
+	// The loss of a minority needs no statement.
+	if 2*len(witnessAddresses) >= s.storageCount {
+		s.destroyedAddresses = witnessAddresses
+	}
 }
 
 // restoreOldDisks restarts machines on images that lack writes which they have acknowledged.

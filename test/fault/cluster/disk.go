@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -23,21 +25,31 @@ func (n *Node) EraseDisk() error { return os.RemoveAll(n.getDataDirectory()) }
 
 func (n *Node) getStateDirectory() string { return filepath.Join(n.getDataDirectory(), "state") }
 
-// EraseDisks is EraseDisk for several nodes. Only a minority of the storage nodes loses its witness state, as no promise holds otherwise.
+// EraseDisks is EraseDisk for several nodes. Storage nodes lose their witness state too.
 func (c *Cluster) EraseDisks(nodes ...*Node) (err error) {
-	erasableStateCount := (len(c.ListNodes(Storage)) - 1) / 2
 	for _, node := range nodes {
-		if node.Role == Storage {
-			erasableStateCount--
-		}
-		if kept := node.pathPrefix + ".state"; node.Role == Storage && erasableStateCount < 0 {
-			err = errors.Join(err, os.Rename(node.getStateDirectory(), kept), node.EraseDisk(),
-				os.Mkdir(node.getDataDirectory(), 0o700), os.Rename(kept, node.getStateDirectory()))
-		} else {
-			err = errors.Join(err, node.EraseDisk())
-		}
+		err = errors.Join(err, node.EraseDisk())
 	}
 	return err
+}
+
+// NameDestroyedWitnesses applies the remedy of docs/operate/restore-quorum.md if erased has half of the storage nodes.
+// The loss of a minority needs no statement.
+func (c *Cluster) NameDestroyedWitnesses(ctx context.Context, erased ...*Node) error {
+	var addresses []string
+	for _, node := range erased {
+		if node.Role == Storage {
+			addresses = append(addresses, node.proxyAddress)
+		}
+	}
+	if 2*len(addresses) < len(c.ListNodes(Storage)) {
+		return nil
+	}
+	c.options.Logf("name the destroyed witnesses among %v", erased)
+	return c.WaitUntil(func() error {
+		_, err := c.RunCommand(ctx, "node", "confirm-disk", "--all", "--destroyed-storage-nodes", strings.Join(addresses, ","))
+		return err
+	})
 }
 
 // SaveDiskImage copies the data directory of a stopped node.
