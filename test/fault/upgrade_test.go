@@ -101,10 +101,10 @@ func TestUpgradeInTheDocumentedOrder(t *testing.T) {
 // The storage nodes go first. A majority of each tier then returns to the previous release, and is upgraded again.
 func TestUpgradeInAnotherOrderWithARollback(t *testing.T) {
 	t.Parallel()
-	runUpgradeScenarios(t, cluster.Options{MetadataCount: 3, StorageCount: 4}, func(s upgradeScenario) {
-		s.installBinary(*binaryPath, s.selectNodes(cluster.Storage, 4)...)
+	runUpgradeScenarios(t, cluster.Options{MetadataCount: 3, StorageCount: 3}, func(s upgradeScenario) {
+		s.installBinary(*binaryPath, s.selectNodes(cluster.Storage, 3)...)
 		s.installBinary(*binaryPath, s.selectNodes(cluster.Metadata, 3)...)
-		reverted := slices.Concat(s.selectNodes(cluster.Metadata, 2), s.selectNodes(cluster.Storage, 3))
+		reverted := slices.Concat(s.selectNodes(cluster.Metadata, 2), s.selectNodes(cluster.Storage, 2))
 		s.installBinary(s.predecessorPath, reverted...)
 		s.random.Shuffle(len(reverted), func(left, right int) {
 			reverted[left], reverted[right] = reverted[right], reverted[left]
