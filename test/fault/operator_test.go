@@ -14,13 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rangestore/rangestore/internal/controller/failuredomain"
 	"github.com/rangestore/rangestore/test/fault/cluster"
 	"github.com/rangestore/rangestore/test/fault/workload"
 )
 
 const (
-	maxRackCount = 4
+	minProtectedRackCount, maxRackCount = 3, 4
 	// minCodedNodeCount is the number of storage nodes from which the erasure code applies.
 	minCodedNodeCount = 8
 	// From these sizes on, a history adds nodes only to replace others or to follow the advice of the status.
@@ -339,7 +338,7 @@ var requiredDomainCountPattern = regexp.MustCompile(`at least (\d+) failure doma
 
 // listRequiredRacks returns as many racks as the status asks for.
 func (h *operatorHistory) listRequiredRacks() (racks []string) {
-	rackCount := failuredomain.MinProtectedCount
+	rackCount := minProtectedRackCount
 	for _, match := range requiredDomainCountPattern.FindAllSubmatch(h.getStatus().Checks, -1) {
 		count, err := strconv.Atoi(string(match[1]))
 		require.NoError(h, err)
@@ -358,7 +357,7 @@ func (h *operatorHistory) failRack() {
 		for _, role := range []cluster.Role{cluster.Metadata, cluster.Storage} {
 			racks := h.listRequiredRacks()
 			if role == cluster.Metadata {
-				racks = racks[:failuredomain.MinProtectedCount]
+				racks = racks[:minProtectedRackCount]
 			}
 			rack := slices.MinFunc(racks, func(left, right string) int {
 				return len(h.listRack(left, role)) - len(h.listRack(right, role))
