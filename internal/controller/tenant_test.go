@@ -75,6 +75,51 @@ func TestBucketChangesDoNotPostponeTheQuota(t *testing.T) {
 	require.True(t, isQuotaEnforced(300*time.Millisecond))
 }
 
+func TestTenantChangesDoNotPostponeTheOperator(t *testing.T) {
+	for _, rangeDelay := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t)
+			bucket := c.createBucket(1)
+			c.setRangeDelay(rangeDelay)
+			ctx := c.makeTenantContext("tenant", bucket.Name)
+			c.tasks.Go(func() {
+				for days := uint32(1); clock.WaitForDuration(c.ctx, rangeDelay/4) == nil; days++ {
+					c.tasks.Go(func() { _ = c.sendChangeOnce(ctx, bucket.Name, makeExpiration(days)) })
+				}
+			})
+			time.Sleep(10 * time.Second)
+			for range 3 {
+				require.NoError(t, c.sendChangeOnce(c.ctx, bucket.Name, &pb.BucketChange{Change: &pb.BucketChange_SetQuotaBytes{SetQuotaBytes: 1}}))
+			}
+		})
+	}
+}
+
+func TestOperatorChangeFollowsAFullQueueOfStoredChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const operatorDays = 1000
+		c := newTestCluster(t)
+		bucket := c.createBucket(1)
+		ctx, rangeAvailable := c.makeTenantContext("tenant", bucket.Name), make(chan struct{})
+		var lastDays, changeCount atomic.Uint32
+		c.setInterceptor(func(_ keys.RangeKey, config *pb.BucketConfig) error {
+			<-rangeAvailable
+			lastDays.Store(config.Lifecycle.Rules[0].ExpirationDays)
+			changeCount.Add(1)
+			return nil
+		})
+		for days := range uint32(systemstate.MaxQueuedChangeCount + 1) {
+			require.ErrorIs(t, c.sendChangeOnce(ctx, bucket.Name, makeExpiration(days+1)), object.ServiceUnavailable)
+		}
+		require.ErrorIs(t, c.sendChangeOnce(c.ctx, bucket.Name, makeExpiration(operatorDays)), object.OperationAborted)
+		time.AfterFunc(2*time.Second, func() { close(rangeAvailable) })
+		require.NoError(t, c.sendChangeOnce(c.ctx, bucket.Name, makeExpiration(operatorDays)))
+		time.Sleep(time.Minute)
+		require.EqualValues(t, operatorDays, lastDays.Load())
+		require.EqualValues(t, systemstate.MaxQueuedChangeCount+2, changeCount.Load())
+	})
+}
+
 func TestChangesBeyondAFullQueueAreNotProposed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const excessCount = 100

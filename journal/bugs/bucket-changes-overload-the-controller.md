@@ -31,6 +31,23 @@ names the quota that it was measured against, and every change copies the accoun
 
 **Test.** `TestBucketChangesDoNotPostponeTheQuota`.
 
+## Continuous bucket changes made the operator's changes fail
+
+**Found by** an independent tester of the fix above.
+
+**Symptom.** While 300 clients changed a bucket's lifecycle rules, every `bucket set --quota` failed, with 409 after 6 s or with 503 after 30 s.
+
+**Cause.** A change runs all stored changes of its bucket first, and the tenant kept storing new ones. The operator's request never reached its turn.
+
+**Fix.** An operator's change passes the requests that wait in memory, and runs at most 64 stored changes first. That is a full queue, so it includes
+every change that was answered with 503 before the operator's request arrived. Once those are running, it waits 20 s longer before it gets 409.
+
+**Cost.** Beside that flood, the command takes 4 to 10 s on a busy host. It still gets 409 if 64 changes take over 25 s, and can then be repeated.
+
+**Rejected.** Passing the stored changes, as a quota state does. A stored older quota, or a stored deletion and creation, would undo the acknowledged change.
+
+**Tests.** `TestTenantChangesDoNotPostponeTheOperator`, `TestOperatorChangeFollowsAFullQueueOfStoredChanges`.
+
 ## Large lifecycle rules could replace the controller
 
 **Symptom.** With 4 MB of rules and 64 ranges, any change of the bucket took about 10 s. A metadata node exceeded its memory budget, and the controller changed.

@@ -6,7 +6,8 @@
 // range holds a version, a delete marker or an upload.
 //
 // The work of a change is that of its admission.Owner: its commands take turns with those of other tenants, and its memory
-// counts in its tenant's share. Changes of the quota state and of an account's limits precede all waiting changes of their bucket.
+// counts in its tenant's share. Changes of the quota state and of an account's limits precede all waiting changes of their bucket,
+// and an operator's change follows at most one full queue of stored ones.
 //
 // CreateBucket for the name of a deleted bucket first copies the unexpired outcomes of that bucket's request tokens, in pages
 // of at most 2,048 outcomes or about 1 MiB. It therefore needs the old bucket's ranges, and its time is proportional to that

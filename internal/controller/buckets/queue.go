@@ -24,6 +24,8 @@ const (
 	// refused after a further bucketOverflowTimeout.
 	bucketStoreDelay      = time.Second
 	bucketOverflowTimeout = 5 * time.Second
+	// An operator's change that has meanwhile begun to run the stored ones waits a further operatorOverflowTimeout.
+	operatorOverflowTimeout = 20 * time.Second
 )
 
 // makeResumedOwner is for the changes that an earlier term has begun or stored. No tenant's name has a space.
@@ -31,12 +33,34 @@ func makeResumedOwner(name string) admission.Owner {
 	return admission.MakeOwner("resumed changes", name)
 }
 
-type queuedChange struct {
-	run      func()
-	isUrgent bool
+// changePriority lets a change pass the waiting changes of lower priority, so that no tenant can postpone it.
+type changePriority int
+
+const (
+	priorityNormal changePriority = iota
+	// priorityOperator passes no change that was stored before it.
+	priorityOperator
+	// priorityMonitor passes stored changes too. The monitors repeat their own changes, which are never stored.
+	priorityMonitor
+)
+
+func getChangePriority(owner admission.Owner, change *pb.BucketChange) changePriority {
+	switch {
+	case change.GetSetQuotaState() != nil || change.GetRefreshAccountLimits():
+		return priorityMonitor
+	case owner == admission.Owner{}:
+		return priorityOperator
+	default:
+		return priorityNormal
+	}
 }
 
-// bucketQueues runs the changes to one bucket in arrival order, the urgent ones first. Safety does not depend on it: the
+type queuedChange struct {
+	run      func()
+	priority changePriority
+}
+
+// bucketQueues runs the changes to one bucket by priority, and then in arrival order. Safety does not depend on it: the
 // system range allows one pending change per bucket.
 type bucketQueues struct {
 	mutex sync.Mutex
@@ -61,7 +85,7 @@ func (c *Coordinator) addQueueEntry(name string, change *queuedChange) (remove f
 	}
 	queue, isRunning := queues.byName[name]
 	index := len(queue)
-	for change.isUrgent && index > 0 && !queue[index-1].isUrgent {
+	for index > 0 && queue[index-1].priority < change.priority {
 		index--
 	}
 	queues.byName[name] = slices.Insert(queue, index, change)
@@ -84,26 +108,26 @@ func (q *bucketQueues) takeChange(name string) func() {
 		delete(q.byName, name)
 		return nil
 	}
-	return q.popChange(name)
+	return q.popChange(name).run
 }
 
-// takeUrgentChange is for the task that runs the changes of the bucket. It returns nil if no urgent change waits.
-func (q *bucketQueues) takeUrgentChange(name string) func() {
+// takeUrgentChange is for the task that runs the changes of the bucket. It returns nil if no change above priority waits.
+func (q *bucketQueues) takeUrgentChange(name string, priority changePriority) *queuedChange {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if queue := q.byName[name]; len(queue) == 0 || !queue[0].isUrgent {
+	if queue := q.byName[name]; len(queue) == 0 || queue[0].priority <= priority {
 		return nil
 	}
 	return q.popChange(name)
 }
 
 // popChange requires the mutex.
-func (q *bucketQueues) popChange(name string) func() {
+func (q *bucketQueues) popChange(name string) *queuedChange {
 	queue := q.byName[name]
 	first := queue[0]
 	queue[0], q.byName[name] = nil, queue[1:]
 	q.changeCount--
-	return first.run
+	return first
 }
 
 func (q *bucketQueues) removeChange(name string, change *queuedChange) {
@@ -149,16 +173,18 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 	var bucket *pb.Bucket
 	var rejection error
 	// isClaimed is set by the queue before it runs the change, or by the request to keep it from doing so.
-	var isClaimed atomic.Bool
+	var isClaimed, isDequeued atomic.Bool
 	done := make(chan struct{})
-	// The monitors repeat their own changes. Those may pass any other, and no tenant's changes may postpone them.
-	owner, mayStore := admission.GetOwner(ctx), change.GetSetQuotaState() == nil && !change.GetRefreshAccountLimits()
-	defer c.addQueueEntry(change.GetName(), &queuedChange{isUrgent: !mayStore, run: func() {
+	owner := admission.GetOwner(ctx)
+	priority := getChangePriority(owner, change)
+	mayStore := priority != priorityMonitor
+	defer c.addQueueEntry(change.GetName(), &queuedChange{priority: priority, run: func() {
 		defer close(done)
+		isDequeued.Store(true)
 		var isLockWaiting bool
 		var err error
 		if mayStore {
-			isLockWaiting, err = c.runStoredChanges(cmp.Or(owner, makeResumedOwner(change.GetName())), change.GetName())
+			isLockWaiting, err = c.runStoredChanges(cmp.Or(owner, makeResumedOwner(change.GetName())), change.GetName(), priority)
 		}
 		if err == nil && isLockWaiting && !commutesWithObjectLock(change) {
 			err = errLockWaiting
@@ -175,7 +201,8 @@ func (c *Coordinator) ChangeBucket(ctx context.Context, change *pb.BucketChange,
 	if mayStore && !c.isDoneWithin(done, bucketStoreDelay) && !isClaimed.Load() {
 		switch err := c.storeBucketChange(owner, change, requester); {
 		case err == nil:
-		case errors.Is(err, object.OperationAborted) && c.isDoneWithin(done, bucketOverflowTimeout):
+		case errors.Is(err, object.OperationAborted) && (c.isDoneWithin(done, bucketOverflowTimeout) ||
+			priority == priorityOperator && isDequeued.Load() && c.isDoneWithin(done, operatorOverflowTimeout)):
 		case !isClaimed.Swap(true):
 			return nil, err
 		}
@@ -224,7 +251,7 @@ func (c *Coordinator) resumeForOwner(owner admission.Owner, name string) {
 	}
 	c.enqueueBucketChange(name, func() {
 		c.queues.resumedNames.Delete(name)
-		if isLockWaiting, err := c.runStoredChanges(owner, name); isLockWaiting || err != nil {
+		if isLockWaiting, err := c.runStoredChanges(owner, name, priorityNormal); isLockWaiting || err != nil {
 			// The reconciliation after a recovery needs the queue first.
 			c.term.StartTask(func() {
 				if c.term.SleepFor(bucketStoreDelay) {
@@ -250,13 +277,17 @@ func commutesWithObjectLock(change *pb.BucketChange) bool {
 	}
 }
 
-// runStoredChanges runs in the queue of the bucket, before any newer change that is not urgent. Without an error, only changes of the object lock remain,
-// and only if isLockWaiting. It fails with SlowDown or ServiceUnavailable, or because the term has ended.
-func (c *Coordinator) runStoredChanges(owner admission.Owner, name string) (isLockWaiting bool, _ error) {
-	ctx := admission.WithRequest(c.term.GetContext(), owner, admission.ClassInteractive)
-	for skippedCount := 0; ; {
-		for run := c.queues.takeUrgentChange(name); run != nil; run = c.queues.takeUrgentChange(name) {
-			run()
+// runStoredChanges runs in the queue of the bucket, before a change of priority. Without an error, of the changes that were stored
+// before the call only those of the object lock remain, and only if isLockWaiting. It fails with SlowDown or ServiceUnavailable, or
+// because the term has ended.
+func (c *Coordinator) runStoredChanges(owner admission.Owner, name string, priority changePriority) (isLockWaiting bool, _ error) {
+	ctx, skippedCount := admission.WithRequest(c.term.GetContext(), owner, admission.ClassInteractive), 0
+	// A tenant can store changes as fast as they run. Those beyond one full queue have not been answered before the operator's arrival.
+	for visitedCount := 0; priority == priorityNormal || visitedCount < systemstate.MaxQueuedChangeCount; visitedCount++ {
+		for urgent := c.queues.takeUrgentChange(name, priority); urgent != nil; urgent = c.queues.takeUrgentChange(name, priority) {
+			if urgent.run(); urgent.priority == priorityOperator {
+				skippedCount = 0 // It may have run the skipped changes.
+			}
 		}
 		var queue []*pb.BeginBucketChange
 		if err := c.term.ReadViewForOwner(owner, func(view statemachine.View) (err error) {
@@ -284,4 +315,5 @@ func (c *Coordinator) runStoredChanges(owner admission.Owner, name string) (isLo
 			return false, err
 		}
 	}
+	return skippedCount > 0, nil
 }
