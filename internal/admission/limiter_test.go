@@ -307,6 +307,22 @@ func TestStalledCallsBlockOthersOnlyBriefly(t *testing.T) {
 	})
 }
 
+func TestStalledCostlyCallsToARangeBlockOthersOnlyBriefly(t *testing.T) {
+	const recordCount = 10_000
+	for _, operation := range []Operation{OperationCommand, OperationQuery} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter, start := NewLimiter(1, nil), time.Now()
+			_, err := limiter.AdmitCall(WithRequest(t.Context(), Owner{Tenant: 1}, ClassBulk), operation, recordCount)
+			require.NoError(t, err)
+			permit, err := limiter.AdmitCall(WithRequest(t.Context(), Owner{Tenant: 2}, ClassBulk), operation, recordCount)
+			require.NoError(t, err)
+			require.Equal(t, 2*permitEpoch, time.Since(start))
+			permit.FinishCall(true)
+			require.Zero(t, limiter.getInFlightCost(sharedPool))
+		})
+	}
+}
+
 // A chunk takes 0.5 s, so a limit that forgot it as early as a command would lengthen the queue without bound.
 func TestSlowDisksKeepTheirQueueShort(t *testing.T) {
 	probe := makeProbe(2, ClassBulk)

@@ -181,6 +181,9 @@ type CompleteUploadRequest struct {
 	// ExpectedChecksum and ExpectedSize describe the whole object, or are nil.
 	ExpectedChecksum *pb.Checksum
 	ExpectedSize     *int64
+	// OnSummarized, unless nil, is called before the wait for the upload's range, once the gateway no longer needs Parts.
+	// summarySize is the memory of what replaces them.
+	OnSummarized func(summarySize int)
 }
 
 // CopySource is the version that a copy reads.

@@ -79,9 +79,12 @@ func (c *call) chargeResponse() error {
 	return err
 }
 
-func (c *call) releaseDocumentMemory() {
-	if c.chargedSize > 0 {
-		c.server.documentMemory.AddSize(admission.GetOwner(c.Context), -c.chargedSize)
-		c.chargedSize = 0
+func (c *call) releaseDocumentMemory() { c.reduceDocumentMemory(0) }
+
+// reduceDocumentMemory releases what the call holds beyond maxSize.
+func (c *call) reduceDocumentMemory(maxSize int64) {
+	if c.chargedSize > maxSize {
+		c.server.documentMemory.AddSize(admission.GetOwner(c.Context), maxSize-c.chargedSize)
+		c.chargedSize = maxSize
 	}
 }

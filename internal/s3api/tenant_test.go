@@ -152,12 +152,17 @@ func makeDeleteDocument(objectKeys ...string) string {
 
 // The upload has no parts, so a completion that reaches its range gets InvalidPart.
 func TestUnavailableRangeBlocksNoOtherLargeCompletions(t *testing.T) {
+	checkCompletionsBesideUnavailableRange(t, 1000, 100)
+	checkCompletionsBesideUnavailableRange(t, object.MaxPartCount, 30)
+}
+
+func checkCompletionsBesideUnavailableRange(t *testing.T, partCount, blockedCount int) {
 	synctest.Test(t, func(t *testing.T) {
-		server, document := newLocalServer(t, Options{}), "<CompleteMultipartUpload>"
-		for number := range 1000 {
-			document += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%032x</ETag></Part>", number+1, number)
+		server, parts := newLocalServer(t, Options{}), []byte{}
+		for number := range partCount {
+			parts = fmt.Appendf(parts, "<Part><PartNumber>%d</PartNumber><ETag>%032x</ETag></Part>", number+1, number)
 		}
-		document += "</CompleteMultipartUpload>"
+		document := "<CompleteMultipartUpload>" + string(parts) + "</CompleteMultipartUpload>"
 		creation := serveLocalRequest(t.Context(), t, server, "root", "POST /bucket/key?uploads", "")
 		require.Equal(t, http.StatusOK, creation.status, creation.body.String())
 		var upload struct {
@@ -171,7 +176,7 @@ func TestUnavailableRangeBlocksNoOtherLargeCompletions(t *testing.T) {
 		completeUpload := func(key string) *localResponse {
 			return serveLocalRequest(ctx, t, server, "root", "POST /bucket/"+key+"?uploadId="+upload.ID, document)
 		}
-		for range 100 {
+		for range blockedCount {
 			require.Contains(t, completeUpload("key").body.String(), "InvalidPart")
 			requests.Go(func() { completeUpload(unavailableKey) })
 			synctest.Wait()

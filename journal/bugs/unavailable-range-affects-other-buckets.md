@@ -12,12 +12,32 @@ The pool of 16 running DeleteObjects had the same flaw.
 **Fix.** The slots are gone. A large body counts, with its parsed form, in its tenant's share of the memory for documents. A DeleteObjects
 that has had no result for a second lets another one run, and its goroutines count in that share too.
 
-**Cost.** One tenant runs about 18 completions of 10,000 parts at a time at a gateway, or 200 of 780. Others wait up to 3 s.
+**Cost.** One tenant parses about 18 completions of 10,000 parts at a time at a gateway, or 200 of 780. Others wait up to 3 s.
 
 **Rejected.** Releasing the slot after the parse would refuse a healthy burst at once. Releasing it after a timeout would charge memory
 that can no longer be refused, beyond the tenant's share.
 
 **Tests.** `TestUnavailableRangeBlocksNoOtherLargeCompletions`, `TestUnavailableRangeBlocksNoOtherDeleteObjects`, `TestLargeBodiesFillOnlyTheirTenantsShare`.
+
+## Completions of 10,000 parts still did so
+
+**Found by** an independent tester of the fix above, which had been tried with 780 parts.
+
+**Symptom.** While 30 such completions waited for that range, those of other ranges and tenants got `503 SlowDown` after 1.5 s.
+
+**Cause.** Such a command costs more than a small gateway's whole admission limit. It counted as a large transfer, for 1 to 2 s, which is longer
+than an overloaded queue lets a request wait. Also, 19 waiting completions filled their tenant's share of the memory for documents.
+
+**Fix.** A call to a range counts for 0.25 to 0.5 s, whatever its cost. A completion releases its body and its part list once it has their digest.
+
+**Cost.** A costly call that takes over 0.5 s no longer holds back new ones, which was already so for other commands. Each stalled completion still delays
+the gateway's large calls by up to 0.5 s.
+
+**Wrong guess.** The memory was the only cause that the code suggested. The message of the real refusals named the admission queue.
+
+**Rejected.** A lower cost for completions, which would let a tenant's invalid ones read 10,000 records for the share of 1,000.
+
+**Tests.** `TestStalledCostlyCallsToARangeBlockOthersOnlyBriefly`, `TestUnavailableRangeBlocksNoOtherLargeCompletions`.
 
 ## Unavailable buckets suspended an account's quota
 
