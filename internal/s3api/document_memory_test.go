@@ -58,8 +58,8 @@ func TestTenantBeyondItsShareSendsNoFurtherDocument(t *testing.T) {
 func TestDeleteObjectsIsRefusedIfOnlyItsBodyFitsTheShare(t *testing.T) {
 	server, owner := startServer(t, Options{}), admission.MakeOwner("other", "other")
 	body := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat("k", 1000)+"</Key></Object>", maxDeleteCount) + "</Delete>"
-	// A large body may take half of what is free.
-	server.documentMemory.AddSize(owner, documentMemorySize-2*estimateParsedSize([]byte(body))-int64(len(body)))
+	// A large body may take half of what is free. The rest suffices for the results or for the goroutines, but not for both.
+	server.documentMemory.AddSize(owner, documentMemorySize-2*estimateParsedSize([]byte(body))-int64(2*len(body)))
 	require.Equal(t, "MalformedXML", server.sendRequest("root", "POST /bucket?delete", strings.NewReader(body[:len(body)-1])).Code)
 	require.Equal(t, "SlowDown", server.sendRequest("root", "POST /bucket?delete", strings.NewReader(body)).Code)
 }

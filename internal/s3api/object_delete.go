@@ -67,6 +67,9 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	if err != nil {
 		return nil, nil, false, err
 	}
+	// Until its turn, a batch holds only its body.
+	parsedSize := c.chargedSize
+	c.reduceDocumentMemory(int64(maxUnchargedSize + cap(content)))
 	release, err := c.server.gateway.ReserveDeletions(c.Context, len(content)/minDeleteItemSize)
 	if err != nil {
 		return nil, nil, false, err
@@ -76,6 +79,9 @@ func (c *call) executeDeletions() (items []gateway.DeleteItem, results []gateway
 	stallTimer := time.AfterFunc(deletionStallTimeout, release)
 	defer stallTimer.Stop()
 	reportProgress := func() { stallTimer.Reset(deletionStallTimeout) }
+	if err := c.chargeDocumentMemory(parsedSize - c.chargedSize); err != nil {
+		return nil, nil, false, err
+	}
 	root, err := parseXML(content, "Delete")
 	if err == nil {
 		// The MinIO client for JavaScript writes an absent version ID as an empty element.

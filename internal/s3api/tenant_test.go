@@ -223,6 +223,27 @@ func TestUnavailableRangeBlocksNoOtherDeleteObjects(t *testing.T) {
 	})
 }
 
+func TestBurstOfDeleteObjectsWaitsForItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, runningCount = 300, 16
+		server, document := newLocalServer(t, Options{}), makeDeleteDocument(slices.Repeat([]string{strings.Repeat("k", 50)}, maxDeleteCount)...)
+		for index := range runningCount {
+			ctx := admission.WithRequest(t.Context(), admission.MakeOwner(fmt.Sprint("tenant-", index), ""), admission.ClassBulk)
+			release, err := server.gateway.ReserveDeletions(ctx, maxDeleteCount)
+			require.NoError(t, err)
+			time.AfterFunc(largeBodyTimeout+time.Second, release)
+		}
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for range requestCount {
+			// The policy of this key denies each item, so that the batch ends without a command.
+			requests.Go(func() {
+				assert.Equal(t, http.StatusOK, serveLocalRequest(t.Context(), t, server, "user", "POST /bucket?delete", document).status)
+			})
+		}
+	})
+}
+
 func TestDeleteObjectsEvaluatesNoPoliciesAfterADisconnect(t *testing.T) {
 	t.Parallel()
 	server := newLocalServer(t, Options{})

@@ -39,6 +39,18 @@ the gateway's large calls by up to 0.5 s.
 
 **Tests.** `TestStalledCostlyCallsToARangeBlockOthersOnlyBriefly`, `TestUnavailableRangeBlocksNoOtherLargeCompletions`.
 
+## The first fix refused a healthy burst of DeleteObjects
+
+**Found by** the same tester.
+
+**Symptom.** Of 400 concurrent requests of one tenant with 1,000 keys each, a fifth got `503 SlowDown`. The previous release served all.
+
+**Cause.** A batch that waited for its turn counted with its parsed form, which it did not have yet. About 110 filled the share, and the others had only 3 s.
+
+**Fix.** A waiting batch counts only with its body.
+
+**Test.** `TestBurstOfDeleteObjectsWaitsForItsTurn`.
+
 ## Unavailable buckets suspended an account's quota
 
 **Symptom.** While 16 or more buckets of an account had no quorum, its available buckets could accept writes beyond the account's quota.
