@@ -17,4 +17,8 @@ In the repetition, seed 1 passed. Seed 3 failed while the status said "listing t
 go test ./test/simulation -timeout 0 -v -run ResumptionsUnder -resumption-count 6 -seed-count 3 -progress-timeout 90s
 ```
 
-The failed creation of `archive-listing-*` no longer occurs, and neither did the 3 degraded volumes with running repairs.
+**Not shown: that this command now passes.** No idle cores were available after the fix. Beside a whole CI run at a higher priority, seed 3 failed in its third round with 18 repairs running,
+while heartbeats took 4 s and a controller needed 30 s to start. The listing then took 2 s of a scan of 96 s, and the lookups 54 s. The earlier failure with 3 degraded volumes is still unexplained.
+If it fails on idle cores, look next at the two passes: each has one reader per metadata node, which pauses for as long as a page took, also if that was only latency.
+
+The log of seed 1 no longer has the failed creation of `archive-listing-*`.

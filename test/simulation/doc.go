@@ -13,8 +13,8 @@
 //     no member rebuilt.
 //   - go test ./test/simulation -race: The same under the race detector, which takes several minutes per seed.
 //   - go test ./test/simulation -timeout 0 -seed 100 -seed-count 50 -fault-count 18: More seeds, each with more faults.
-//   - go test ./test/simulation -timeout 0 -v -run ResumptionsUnder -resumption-count 3 -seed-count 6: Power losses during
-//     partitions, decommissions and changes of the witness set, with restored disks and an absent metadata node.
+//   - go test ./test/simulation -timeout 0 -v -run ResumptionsUnder -resumption-count 6 -seed-count 3 -progress-timeout 90s: Power
+//     losses during partitions, decommissions and changes of the witness set, with restored disks and an absent metadata node.
 //   - go test ./test/simulation -timeout 0 -v -run ConversionKeeps -conversion-seed-count 6 -wide-codes: Conversions between 4+3,
 //     12+4 and 16+4 under each kind of fault. Before and after each fault, the synced member files must have every shard.
 //   - go test ./test/simulation -v -run SeededBugs -seeded-bugs: Removes the sync of the volume files, and that of the Raft
