@@ -23,7 +23,7 @@ that can no longer be refused, beyond the tenant's share.
 
 **Found by** an independent tester of the fix above, which had been tried with 780 parts.
 
-**Symptom.** While 30 such completions waited for that range, those of other ranges and tenants got `503 SlowDown` after 1.5 s.
+**Symptom.** While 30 such completions waited for that range, some of the same tenant in other ranges got `503 SlowDown` after 1.5 s. In one of three runs, one of another tenant did too.
 
 **Cause.** Such a command costs more than a small gateway's whole admission limit. It counted as a large transfer, for 1 to 2 s, which is longer
 than an overloaded queue lets a request wait. Also, 19 waiting completions filled their tenant's share of the memory for documents.
