@@ -42,3 +42,12 @@ The histories of the earlier run were not kept, so its own reports could not be 
 **29 more scenarios passed:** 28 in one process, four at a time, and then `TestOverload`. So did three of the four histories of `TestOperatorHistories`; the fourth was stopped for lack of time.
 Each history took about 6 minutes, so they now run in parallel. The slowest others were `TestWideCodes` (850 s), `TestLocks` (585 s), `TestSecondSite` (530 s) and `TestConversionAcrossDisasters` (460 s).
 `TestManifest`, `TestUploads`, `TestListings`, `TestMixedFaults` and `TestRecoveryOfSomeRanges` did not run.
+
+## A run of the whole CI at a load average of 1,200
+
+A run on ffc4a66f shared its 32 cores and its disk with eight other sets of clusters, one of which kept the disk busy for 11 minutes. A higher `nice` priority had no effect, because the kernel shares CPU time by session first.
+The unit tests and the race detector passed. 23 tests of `test/fault`, `test/operator`, `test/s3`, `test/scale` and `test/simulation` failed, and the run was ended before the damage matrix.
+
+Each failure was a timeout or a missing leader, such as a readiness probe that answered 503 for 3 minutes, or a resumption after 70 s instead of 30. No checker reported lost data or a wrong answer.
+The packages took 1.7 to 7.5 times as long as in the next run, on 50c02444, which had the higher priority for its whole session and passed all of them. The failures were not traced one by one,
+so a bug that shows only under such starvation is not ruled out.
