@@ -77,3 +77,7 @@ to wrap and to unwrap the new cluster key, which took 1 s in that build. On satu
 Until then requests fail with "no replica is the leader". The failure itself did not recur in 18 such clusters. Nothing was changed.
 
 One [failure while `TestFormatFixture` wrote its fixture](metadata-cost-of-a-part.md) has [a probable cause](../bugs/fixture-test-counted-a-second-write-attempt.md).
+
+**`TestPowerLossAfterHalfOfTheWitnessesAreErased` failed in 1 of 13 runs,** while a CI run with a higher priority shared its cores. A request got no answer for 3 minutes, before the test had injected any fault.
+In those minutes, tests in simulated time on the same cores took 20 to 35 times as long as in earlier contended runs, and the cluster became healthy when they sped up. It is therefore attributed to starvation, and the test is unchanged.
+Whether the cluster should have served some requests with that little CPU time was not examined.
