@@ -1,6 +1,7 @@
 package site_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -41,6 +42,8 @@ type testRanges struct {
 	elapsedUs atomic.Int64
 	// wallLeadUs is added only to the wall time.
 	wallLeadUs int64
+	// clusterVersion is that of the commands, or 0 for the latest.
+	clusterVersion clusterversion.Version
 	// interceptCommand, unless nil, precedes each command of a Replica, and may fail it.
 	interceptCommand func() error
 	// observeCommand, unless nil, follows each command of a Replica, and may replace its outcome by an error.
@@ -69,7 +72,7 @@ func (r *testRanges) newPart(number uint32, size int64) *pb.Part {
 }
 
 func (r *testRanges) newRequest(key keys.RangeKey, command *pb.Command) objectstatetest.Request {
-	command.Time, command.RequiredVersion = r.getTime(), clusterversion.Latest
+	command.Time, command.RequiredVersion = r.getTime(), cmp.Or(r.clusterVersion, clusterversion.Latest)
 	object.AssignVersionTag(command)
 	return objectstatetest.NewRequest(r.t, key, command)
 }

@@ -8,5 +8,6 @@
   No format changes, so this works before `upgrade finalize`.
 - **Rejected.** Validating the secondary's feed position at the primary is exact, but needs that position in its progress and its reports.
 - **Cost.** `site wait` needs one more cut if it has begun without a report of one, as during a first copy. A lifecycle pass without such a report removes no further versions of that bucket.
-- **Not examined.** `x-amz-replication-status` compares times and uptimes, so it may show `COMPLETED` until the scan has ended if the lost clocks were ahead.
+- **Still open.** `x-amz-replication-status` compares times and uptimes, so it shows `COMPLETED` until the scan has ended if the lost clocks were ahead. A second tester has reproduced that:
+  `TestKnownIssueCutOfALostHistoryShowsALaterVersionAsCompleted`. No fix was built. Ignoring a cut with a future uptime helps only until the uptime has passed it, so it needs the rejected validation.
 - **Tests.** `TestCutOfALostHistoryFromAheadOfTheTimeCoversNoLaterWrite` and `TestCutOfALostHistoryLetsLifecycleRemoveNothing`.

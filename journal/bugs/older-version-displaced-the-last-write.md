@@ -10,4 +10,7 @@
 - **Cost.** A trace at a secondary stores the tag of its version, in 10 bytes.
 - **Still open.** A version of which the secondary has no trace, because it was deleted before a scan, counts as a later write: `TestKnownIssueUnseenOlderVersionDisplacesALostVersion`.
   A fix needs the primary's clock lead, and its steps, in the pages of a scan.
+- **Also open.** A second tester found that a version which has arrived below cluster version 6 counts as the site's own write, because it has no commit time of its source. It stays current after a later write,
+  as in the previous release: `TestKnownIssueLostVersionFromBeforeTheFinalizationStaysCurrent`. The parity of its epoch would identify it, but that was not built: the traces of that time have no tags,
+  so an older version could displace it again, which is the worse bug.
 - **Tests.** `TestOlderVersionThatArrivesLaterDisplacesNoLostVersion` and `TestLaterWriteIsCurrentAfterTheTimeOfBothSitesHasSteppedBack`.
