@@ -81,6 +81,8 @@ func TestOperatorHistories(t *testing.T) {
 // The volumes are written on two racks, and three cannot protect them.
 func TestRackFailsAfterTheRemedyForACodeThatNeedsFourRacks(t *testing.T) {
 	t.Parallel()
+	diskBandwidth.RLock()
+	defer diskBandwidth.RUnlock()
 	h := startOperatorHistory(t, minCodedNodeCount)
 	h.runUntilSuccess("settings", "--erasure-code=6+2")
 	h.writeVersions()
@@ -97,6 +99,8 @@ func TestRackFailsAfterTheRemedyForACodeThatNeedsFourRacks(t *testing.T) {
 
 func TestHalfOfTheStorageNodesAreErased(t *testing.T) {
 	t.Parallel()
+	diskBandwidth.RLock()
+	defer diskBandwidth.RUnlock()
 	h := startOperatorHistory(t, 4)
 	h.waitUntilHealthy()
 	h.failDisks()

@@ -39,8 +39,11 @@ type siteLoad struct {
 	doubtfulImages, forcedEpochs sync.Map
 }
 
-// excuseLostWrites follows a recovery of primary. Every promise holds again for the writes that it has kept, and for later ones.
-func (l *siteLoad) excuseLostWrites(primary *testSite) {
+// excuseLostWrites follows a recovery of the primary. Every promise holds again for the writes that it has kept, and for later ones.
+func (l *siteLoad) excuseLostWrites(recovered *testSite) {
+	// This client retries, because a gateway may answer 503 until it has found the new controller.
+	primary := *recovered
+	primary.client = recovered.cluster.NewS3Client(0)
 	for id, key := range l.images.Range {
 		if !primary.hasVersion(key.(string), new(id.(string))) {
 			l.doubtfulImages.Store(id, nil)
