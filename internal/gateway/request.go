@@ -182,8 +182,8 @@ type CompleteUploadRequest struct {
 	ExpectedChecksum *pb.Checksum
 	ExpectedSize     *int64
 	// OnSummarized, unless nil, is called before the wait for the upload's range, once the gateway no longer needs Parts.
-	// summarySize is the memory of what replaces them.
-	OnSummarized func(summarySize int)
+	// summarySize is the memory of what replaces them. An error fails the completion before its command.
+	OnSummarized func(summarySize int) error
 }
 
 // CopySource is the version that a copy reads.

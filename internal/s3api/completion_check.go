@@ -14,8 +14,8 @@ import (
 	"github.com/rangestore/rangestore/internal/pb"
 )
 
-// checkDeclaredChecksum verifies what the command of a Complete does not carry: the part count at the end of a composite
-// checksum, and the checksum type. It returns that type, or "" if the request declares none.
+// checkDeclaredChecksum verifies the part count at the end of a composite checksum, which the command of a Complete does not
+// carry. It returns the declared checksum type, or "" if the request declares none.
 func (c *call) checkDeclaredChecksum(request *gateway.CompleteUploadRequest) (checksumType string, err error) {
 	checksumType = strings.ToUpper(c.Header.Get("x-amz-checksum-type"))
 	if checksumType != "" && checksumType != compositeType && checksumType != fullObjectType {
@@ -30,19 +30,24 @@ func (c *call) checkDeclaredChecksum(request *gateway.CompleteUploadRequest) (ch
 		}
 		checksumType = compositeType
 	}
+	return checksumType, nil
+}
+
+// checkUploadChecksumType compares checksumType, unless it is "", with that of the upload. It waits for the upload's range.
+func (c *call) checkUploadChecksumType(request *gateway.CompleteUploadRequest, checksumType string) error {
 	if checksumType == "" {
-		return "", nil
+		return nil
 	}
 	// The type of an upload never changes, so this read cannot become stale.
 	page, err := c.server.gateway.ListParts(c.Context, request.UploadName, nil, object.MaxPartCount, 0)
 	if errors.Is(err, object.NoSuchUpload) || errors.Is(err, object.NoSuchBucket) {
-		return checksumType, nil // The request may repeat one that has succeeded.
+		return nil // The request may repeat one that has succeeded.
 	} else if err != nil {
-		return "", err
+		return err
 	}
 	// The range combines the checksums of the parts in the same way.
 	combiner := checksum.NewCombiner(cmp.Or(page.Upload.GetChecksum(), request.ExpectedChecksum))
-	return checksumType, compareChecksumType(checksumType, combiner.GetChecksum())
+	return compareChecksumType(checksumType, combiner.GetChecksum())
 }
 
 func compareChecksumType(declaredType string, actual *pb.Checksum) error {

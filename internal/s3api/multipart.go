@@ -162,16 +162,17 @@ func (c *call) completeUpload() error {
 	if request.Parts, err = parseCompletedParts(content); err != nil {
 		return err
 	}
-	// A completion that waits for an unavailable range must leave its tenant's share to those of other ranges.
-	request.OnSummarized = func(summarySize int) {
-		request.Parts = nil
-		c.reduceDocumentMemory(int64(summarySize))
-	}
 	// The caller has the rights that it has kept until the end of the body.
 	request.Caller = c.getCaller()
 	checksumType, err := c.checkDeclaredChecksum(&request)
 	if err != nil {
 		return err
+	}
+	// A completion that waits for an unavailable range must leave its tenant's share to those of other ranges.
+	request.OnSummarized = func(summarySize int) error {
+		request.Parts = nil
+		c.reduceDocumentMemory(int64(summarySize))
+		return c.checkUploadChecksumType(&request, checksumType)
 	}
 	result, err := c.server.gateway.CompleteUpload(c.Context, &request)
 	if err != nil {

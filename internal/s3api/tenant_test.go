@@ -154,9 +154,10 @@ func makeDeleteDocument(objectKeys ...string) string {
 func TestUnavailableRangeBlocksNoOtherLargeCompletions(t *testing.T) {
 	checkCompletionsBesideUnavailableRange(t, 1000, 100)
 	checkCompletionsBesideUnavailableRange(t, object.MaxPartCount, 30)
+	checkCompletionsBesideUnavailableRange(t, object.MaxPartCount, 30, "x-amz-checksum-type: FULL_OBJECT")
 }
 
-func checkCompletionsBesideUnavailableRange(t *testing.T, partCount, blockedCount int) {
+func checkCompletionsBesideUnavailableRange(t *testing.T, partCount, blockedCount int, headers ...string) {
 	synctest.Test(t, func(t *testing.T) {
 		server, parts := newLocalServer(t, Options{}), []byte{}
 		for number := range partCount {
@@ -174,7 +175,7 @@ func checkCompletionsBesideUnavailableRange(t *testing.T, partCount, blockedCoun
 		defer requests.Wait()
 		defer cancel()
 		completeUpload := func(key string) *localResponse {
-			return serveLocalRequest(ctx, t, server, "root", "POST /bucket/"+key+"?uploadId="+upload.ID, document)
+			return serveLocalRequest(ctx, t, server, "root", "POST /bucket/"+key+"?uploadId="+upload.ID, document, headers...)
 		}
 		for range blockedCount {
 			require.Contains(t, completeUpload("key").body.String(), "InvalidPart")

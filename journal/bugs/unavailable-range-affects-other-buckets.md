@@ -39,6 +39,20 @@ the gateway's large calls by up to 0.5 s.
 
 **Tests.** `TestStalledCostlyCallsToARangeBlockOthersOnlyBriefly`, `TestUnavailableRangeBlocksNoOtherLargeCompletions`.
 
+## So did completions that declare a checksum type
+
+**Found by** an independent tester of the fix above.
+
+**Symptom.** While 30 completions of 10,000 parts with `x-amz-checksum-type` waited for that range, their tenant's completions in other ranges got `503 SlowDown`.
+
+**Cause.** The gateway read the upload's checksum type from its range before it released the part list.
+
+**Fix.** That read follows the release. A request with both an invalid part list and a wrong type now gets the error for the list.
+
+**Not changed.** The completion of an SSE-C upload that lists part checksums and sends no key needs its part list during its read of the range.
+
+**Test.** `TestUnavailableRangeBlocksNoOtherLargeCompletions`.
+
 ## The first fix refused a healthy burst of DeleteObjects
 
 **Found by** the same tester.
