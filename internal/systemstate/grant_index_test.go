@@ -2,6 +2,7 @@ package systemstate
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,12 @@ func TestBucketDeletionDecodesOnlyKeysWithAGrant(t *testing.T) {
 		r := newRangeAtVersion(t, version)
 		// Decoding a key allocates, and the other work of a deletion does not depend on the number of keys.
 		countAllocations := func() float64 {
-			return testing.AllocsPerRun(5, func() { r.runChanges(withRequester("root", makeCreate("b")), withRequester("root", makeDelete())) })
+			// With the race detector, Pebble makes one iterator in ten copy every record. Decoding would show in every run.
+			counts := make([]float64, 20)
+			for index := range counts {
+				counts[index] = testing.AllocsPerRun(1, func() { r.runChanges(withRequester("root", makeCreate("b")), withRequester("root", makeDelete())) })
+			}
+			return slices.Min(counts)
 		}
 		initialCount := countAllocations()
 		for index := range keyCount {
